@@ -8,7 +8,7 @@ SHARED := -fPIC -shared -Wl,-z,now
 include $(wildcard */rules.mk)
 
 all: $(TARGETS)
-$(TARGETS): shim.h model.h layout.h levels.h | $(OUT)
+$(TARGETS): shim.h model.h levels.h | $(OUT)
 levels.h: ../src/towline/protocol/levels.py
 	sed -nE 's/^    ([A-Z_0-9]+) = ([0-9]+).*/#define SINCE_\1 \2/p' $< > $@
 $(OUT):

@@ -11,12 +11,11 @@
 #define EXPORT __attribute__((visibility("default")))
 
 /* The file `node.page` in the run directory, shared by the proxy and all ranks of one incarnation on one
- * node. Mirrored in pilot/page.py. */
+ * node. Shared with pilot/page.py. */
 struct node_page {
     _Alignas(64) _Atomic int64_t lease_until_ns; /* on CLOCK_BOOTTIME; the proxy writes it */
     int64_t level; /* written before any process starts */
 };
-_Static_assert(offsetof(struct node_page, level) == 8, "pilot/page.py has the same layout");
 
 #define JOB_DIR_FD 800 /* every process has the job's directory open as this descriptor */
 enum { DEVICE_MINOR = 0xfffff }; /* `stat` gives the job's files this device, the last of the anonymous ones */
@@ -60,7 +59,7 @@ int shim_is_program_link(int at, const char *path);
  * does. Otherwise it returns 0, or -errno where the program cannot be told. `out` may be `path`. */
 long shim_linked_program(int at, const char *path, char *out, long room);
 
-/* What a call does at the end of its path. Mirrored in pilot/software/view.py. */
+/* What a call does at the end of its path. `Use` in protocol/looks.py has the same. */
 enum { SHIM_KEEPS_LINK = 1, SHIM_READS = 2 };
 /* Where an absolute path outside the job's directory leads. Returns 0 for the path itself, 1 for the one in `out`, or
  * -errno. That may be a file that has just been fetched, so call this and use it in one no-cut section. */

@@ -5,7 +5,6 @@
  * not parked, and returns the call's result or one of the verdicts below. Locks are released after each attempt. */
 #ifndef TOWLINE_CALL_H
 #define TOWLINE_CALL_H
-#include "layout.h"
 #include "file_table.h"
 #include "image/syscall.h"
 #include "shim.h"
@@ -29,7 +28,7 @@ enum {
     WAIT /* sleep a little, then try again */
 };
 
-/* Mirrored in pilot/files/requests/requests.py. */
+/* Shared with pilot/files/requests/requests.py. */
 enum {
     RING,
     DRAIN,
@@ -71,7 +70,6 @@ struct request {
     uint64_t id;
     int64_t from, to, detail;
 };
-SIZE_IN_PYTHON(sizeof(struct request) + 8 /* the thread */, 48, towline.pilot.files.requests.requests._REQUEST);
 
 struct call {
     long number, arg[6];

@@ -1,4 +1,4 @@
-/* The file table: memory that a proxy shares with every process of a job on its node. Mirrored in
+/* The file table: memory that a proxy shares with every process of a job on its node. Shared with
  * pilot/files/replica/file_table.py.
  *
  * It lists the job's files by inode, says what may be done to each without asking, and holds the log of what was done.
@@ -6,7 +6,6 @@
  * Locks nest as names, file, log. */
 #ifndef TOWLINE_FILE_TABLE_H
 #define TOWLINE_FILE_TABLE_H
-#include "layout.h"
 #include <linux/filter.h>
 #include <stdatomic.h>
 #include <stddef.h>
@@ -88,25 +87,22 @@ struct record { /* followed by a name, and then by another, a link's target, the
     int64_t a, b, time_ns;
     uint64_t slot;
 };
-SIZE_IN_PYTHON(sizeof(struct record), 48, towline.pilot.files.replica.file_table._RECORD);
 
 /* See intents.c. */
 struct write_intent {
     _Alignas(64) _Atomic int32_t thread; /* 0: free */
     _Atomic uint64_t id; /* 0 until the range is set */
-    int64_t from, to;
+    int64_t start, end;
 };
 struct naming_intent { /* the last one, which may long be finished */
     struct record what;
     char first[256], second[256];
 };
-SIZE_IN_PYTHON(sizeof(struct write_intent), 64, towline.pilot.files.replica.file_table.WriteIntent);
 
 struct sought { /* see pilot/files/replica/sought.py */
     int64_t time_ns;
     char name[56]; /* a longer one is cut short */
 };
-SIZE_IN_PYTHON(sizeof(struct sought), 64, towline.pilot.files.replica.file_table.SoughtName);
 
 struct file_table {
     struct lock names, log_lock;
@@ -153,13 +149,7 @@ struct more_files {
     struct entry entries[MORE_SLOTS];
     struct attributes attributes[MORE_SLOTS];
 };
-SIZE_IN_PYTHON(sizeof(struct entry), 128, towline.pilot.files.replica.file_table.Entry);
-SIZE_IN_PYTHON(sizeof(struct attributes), 64, towline.pilot.files.replica.file_table.Attributes);
 _Static_assert(offsetof(struct file_table, entries) == 12288 + 8 * MAX_NODES + LOG_BYTES, "as in the first release");
-_Static_assert(offsetof(struct file_table, changeable) - offsetof(struct file_table, widenings) == 48 &&
-                   offsetof(struct file_table, path_facts) - offsetof(struct file_table, widenings) ==
-                       4096 + LINK_NAMES,
-               "as in _Trailer of pilot/files/replica/file_table.py");
 
 enum {
     UNLINKED_ID = 3, /* of the directory that gives a hidden link to each file that has no other */
@@ -173,7 +163,6 @@ enum { TIMED = 0x100 }; /* in `kind`. Without it, as from the first release, `ti
 struct new_times {
     int64_t atime_ns, mtime_ns;
 };
-SIZE_IN_PYTHON(sizeof(struct new_times), 16, towline.pilot.files.replica.own_changes._NEW_TIMES);
 
 /* In more_files.c for a job's process. In staging.c for the proxy, where it is null until the proxy has mapped it. */
 struct more_files *more_files(void);

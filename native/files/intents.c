@@ -6,8 +6,8 @@ void intend_write(struct call *call, struct entry *entry, int64_t from, int64_t 
     for (int step = 0; step < WRITE_INTENTS; step++) {
         struct write_intent *intent = &file_table->write_intents[(call->thread + step) % WRITE_INTENTS];
         if (!atomic_compare_exchange_strong(&intent->thread, &(int32_t){0}, call->thread)) continue;
-        intent->from = from;
-        intent->to = to < entry->size ? to : entry->size; /* the file's size shows what was added */
+        intent->start = from;
+        intent->end = to < entry->size ? to : entry->size; /* the file's size shows what was added */
         atomic_store_explicit(&intent->id, entry->id, memory_order_release);
         call->intent = intent;
         return;

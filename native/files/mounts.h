@@ -1,7 +1,6 @@
 /* Where the submitter's paths lie on this node. pilot/files/replica/mounts.py writes and explains the table. */
 #ifndef TOWLINE_MOUNTS_H
 #define TOWLINE_MOUNTS_H
-#include "layout.h"
 #include <stdint.h>
 
 enum { MOUNTS_BYTES = 1 << 26 }; /* of address space */
@@ -20,8 +19,6 @@ struct mount {
     uint32_t shown_at, shown_bytes; /* offsets are from the start of the file */
     uint32_t real_at, real_bytes;
 };
-SIZE_IN_PYTHON(sizeof(struct mounts_header), 16, towline.pilot.files.replica.mounts._HEADER);
-SIZE_IN_PYTHON(sizeof(struct mount), 20, towline.pilot.files.replica.mounts._ROW);
 
 /* At the start of a process, and after each restore. A job that has no table sees the node's own paths. */
 void load_mounts(void);

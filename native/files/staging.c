@@ -1,5 +1,4 @@
 /* In the proxy: its ways to the file table, and the making of many small files in one call, without Python's lock. */
-#include "layout.h"
 #include "file_table.h"
 #include "image/syscall.h"
 #include "times.h"
@@ -35,11 +34,10 @@ void note_deferred(struct file_table *table, uint64_t directory, const char *nam
 struct laid {
     uint64_t id, mode;
     int64_t size, atime_ns, mtime_ns, btime_ns, ctime_ns;
-    uint8_t has_content, may_have_holes, nameless;
+    _Bool has_content, may_have_holes, nameless;
     uint64_t device, inode;
     int64_t on_disk_ns;
 };
-SIZE_IN_PYTHON(sizeof(struct laid), 88, towline.pilot.files.replica.empty_files.LAID);
 
 static long shape(long fd, struct laid *file, int64_t atime_ns) {
     struct timespec times[] = {timespec_of(atime_ns), timespec_of(file->mtime_ns)};
@@ -91,7 +89,6 @@ struct staged {
     struct laid laid;
     uint64_t number; /* its name while it is staged */
 };
-SIZE_IN_PYTHON(sizeof(struct staged), 96, towline.pilot.files.replica.staging._STAGED);
 
 static char *name_of(const struct staged *file, char *room) { return *put_number(room, file->number, 16) = 0, room; }
 

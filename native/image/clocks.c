@@ -1,7 +1,6 @@
 /* Clocks. Those that count from a boot go on from where they stood at the cut. The proxy gives all processes of a rank
  * the same offsets, also those that start after the move (pilot/image/clocks.py). cpu_time.c has those of processor
  * time. */
-#include "layout.h"
 #include "internal.h"
 #include <elf.h>
 #include <sys/auxv.h>
@@ -14,11 +13,10 @@ enum { CLOCKS = CLOCK_BOOTTIME_ALARM + 1, MAX_VDSO_PARTS = 4 };
 static const char *const VDSO_NAMES[VDSO_CALLS] = {"__vdso_clock_gettime", "__vdso_gettimeofday", "__vdso_time",
                                                    "__vdso_getcpu",        "__vdso_clock_getres", "__vdso_getrandom"};
 /* The rank's file in the run directory, which exists once the rank has been restored. */
-static struct {
+static struct rank_clocks {
     long offsets_ns[CLOCKS]; /* the program's clock minus this host's */
     long vdso_part_bytes[MAX_VDSO_PARTS]; /* the mappings of this kernel's vDSO, with the code last; then zeros */
 } rank_clocks;
-SIZE_IN_PYTHON(sizeof rank_clocks, 112, towline.pilot.image.clocks._FILE);
 
 long vdso_length;
 int rank_has_moved;

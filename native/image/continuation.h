@@ -63,7 +63,6 @@ struct thread {
     siginfo_t *pending; /* the signals that were waiting for this thread alone */
     long pending_count;
 };
-SIZE_IN_PYTHON(offsetof(struct thread, call), 32, towline.pilot.process.layout.THREAD);
 enum { STAY_PARKED, GO_ON, TAKE_PENDING_SIGNALS }; /* orders */
 
 /* For the park handler: first, and just before it returns. */

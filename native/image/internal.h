@@ -2,7 +2,6 @@
 #ifndef TOWLINE_IMAGE_INTERNAL_H
 #define TOWLINE_IMAGE_INTERNAL_H
 #include "half.h"
-#include "layout.h"
 #include "shim.h"
 #include "syscall.h"
 #include <dlfcn.h>
@@ -44,7 +43,7 @@ static inline int fail_with(int error) {
     return -1;
 }
 
-/* What a parked process tells the proxy that /proc cannot. Mirrored in layout.py. */
+/* What a parked process tells the proxy that /proc cannot. Shared with layout.py. */
 extern struct report {
     long scratch[2]; /* the first release's proxy put results here, and in the next two */
     struct thread *threads; /* those that are parked */
@@ -56,14 +55,11 @@ extern struct report {
         long length;
     } excluded[MAX_EXCLUDED];
 } report;
-SIZE_IN_PYTHON(offsetof(struct report, excluded), 8288, towline.pilot.process.layout.REPORT);
-SIZE_IN_PYTHON(sizeof((struct report *)0)->excluded[0], 16, towline.pilot.process.layout.RANGE);
 
-/* What the proxy tells a restored process. Mirrored in layout.py. */
+/* What the proxy tells a restored process. Shared with layout.py. */
 struct handover {
     long vdso[VDSO_CALLS], restorer, restorer_length;
 };
-SIZE_IN_PYTHON(sizeof(struct handover), 64, towline.pilot.process.layout.HANDOVER);
 
 struct thread; /* in continuation.h */
 

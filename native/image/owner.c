@@ -6,8 +6,8 @@
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
-/* The proxy writes it where they differ. Mirrored in pilot/process/owner.py. */
-static struct {
+/* The proxy writes it where they differ. Shared with pilot/process/owner.py. */
+static struct swapped_ids {
     unsigned users[2], groups[2];
 } swapped;
 

@@ -21,7 +21,7 @@ static struct {
 _Static_assert(offsetof(typeof(table), pair[1]) == 16, "pilot/process/pids.py reads and writes pairs of ints");
 
 /* Until the first restore, the next `count` host ids from `first_host` on are shown from `first` on, to be short. */
-static struct {
+static struct id_window {
     int first_host, host_limit, first, count;
 } window;
 

@@ -2,18 +2,16 @@
  * the restorer run it. It changes no memory but its own stack frame, so a process can be copied while it runs. */
 #ifndef TOWLINE_REMOTE_PROCESS_H
 #define TOWLINE_REMOTE_PROCESS_H
-#include "layout.h"
 #include "syscall.h"
 #include <errno.h>
 #include <fcntl.h>
 #include <sys/socket.h>
 
-/* Mirrored in remote_process.py. A number from 0 up is a system call. */
+/* Shared with remote_process.py. A number from 0 up is a system call. */
 enum { OP_SHOW_FD = -8, OP_COPY, OP_FORK, OP_MOVE_CHANNEL, OP_TAKE_FD, OP_CALL, OP_RECEIVE, OP_SEND };
 struct op {
     long number, arg[6], wants_reply;
 };
-SIZE_IN_PYTHON(sizeof(struct op), 64, towline.pilot.process.remote_process._OP);
 
 /* Sends or receives exactly `length` bytes; false at the end of the stream or on an error. */
 static inline int transfer(long call, long fd, const void *data, long length) {

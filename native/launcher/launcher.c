@@ -17,12 +17,12 @@ static const int PASSED_ON[] = {SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGTE
 static _Atomic int32_t signals;
 static struct pollfd watched[] = {{NO_LEAD, POLLIN}, {0, POLLIN}}; /* the connection to the lead, and stdin */
 
-static struct {
+static struct question {
     int32_t step, signals, bytes;
     char data[DATA_BYTES];
 } question;
 
-static struct {
+static struct answer {
     int32_t step, wants_input, action, number, bytes;
     char data[DATA_BYTES + 1];
 } answer;

@@ -1,5 +1,4 @@
 /* Pages into chunks, and back. */
-#include "layout.h"
 #include "pages.h"
 #include <errno.h>
 #include <unistd.h>
@@ -16,14 +15,12 @@ struct page {
     uint32_t source; /* its number in the file that it is read from */
     uint32_t keeps_zeros; /* it hides a page of a file, so it is stored even if it is zero */
 };
-SIZE_IN_PYTHON(sizeof(struct page), 56, towline.pilot.image.codec.PAGE);
 
 struct open_chunk {
     uint8_t *data;
     int64_t room_bytes, used_bytes, number, slots;
     uint16_t table[MAX_SLOTS];
 };
-_Static_assert(offsetof(struct open_chunk, table) == 40, "_OpenChunk in pilot/image/codec.py is the same");
 
 int instruction_set;
 

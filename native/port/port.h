@@ -1,9 +1,8 @@
 /* What the program towline-port offers as a lower half: packets over one endpoint of the site's libfabric. They arrive
- * once and whole, or not at all, and in any order. Mirrored in pilot/fabric/network/port.py. */
+ * once and whole, or not at all, and in any order. Shared with pilot/fabric/network/port.py. */
 #ifndef TOWLINE_PORT_H
 #define TOWLINE_PORT_H
 #include "half.h"
-#include "layout.h"
 #include <sys/uio.h>
 
 enum { PORT_NAME_BYTES = 128, PORT_PROBLEM_BYTES = 256, MAX_ARRIVALS = 16 };
@@ -22,6 +21,5 @@ struct port {
     char name[PORT_NAME_BYTES];
     char problem[PORT_PROBLEM_BYTES]; /* the newest error */
 };
-SIZE_IN_PYTHON(sizeof(struct port), 720, towline.pilot.fabric.network.port.PortLayout);
 
 #endif

@@ -13,10 +13,10 @@ from tests.files.test_random_operations import SEEDS
 from tests.files.test_unobserved import new_kernel
 from tests.support.lab import wait_until
 from tests.support.rig import Rig
+from towline.host.layouts.files import MAX_FILES
 from towline.pilot.contracts import CannotCut
 from towline.pilot.files.cuts.layout import MOST_LAID_AT_START
 from towline.pilot.files.owner.sights import inode_at
-from towline.pilot.files.replica.file_table import MAX_FILES
 from towline.protocol.delivery import DeliveredFile, DropFiles, FindDroppable
 from towline.protocol.jobs import SuccessCheck
 from towline.protocol.levels import Since

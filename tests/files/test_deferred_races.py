@@ -48,7 +48,7 @@ async def test_a_move_to_a_node_that_defers_nothing(job, look):
 
     async def move():
         await job.spaces[1].expect_look(None)
-        job.spaces[1]._replica.file_table.trailer.layings = 0  # as on the new node's file table
+        job.spaces[1]._replica.file_table.header.layings = 0  # as on the new node's file table
 
     assert await attempt_with_pause(b, look, move) == 4
 

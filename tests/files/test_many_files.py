@@ -6,7 +6,8 @@ import errno
 from tests.files.test_unobserved import raw  # noqa: F401
 from tests.support.lab import wait_until
 from tests.support.rig import Rig
-from towline.pilot.files.replica.file_table import FIRST_FILES, SLOTS, FileTable
+from towline.host.layouts.files import FIRST_FILES, SLOTS
+from towline.pilot.files.replica.file_table import FileTable
 from towline.pilot.files.tracing import filters
 from towline.protocol.levels import Since
 from towline.protocol.orders import Exited

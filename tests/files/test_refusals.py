@@ -12,8 +12,8 @@ import pytest
 
 from tests.support.lab import wait_until
 from tests.support.rig import Rig
+from towline.host.layouts.files import MAX_FILES
 from towline.pilot.contracts import CannotCut
-from towline.pilot.files.replica.file_table import MAX_FILES
 from towline.protocol.orders import Exited
 
 

@@ -1,5 +1,5 @@
 /* The file `network.RANK`, which a rank shares with its proxy if it is to use a libfabric provider. The rank reports
- * there, and the proxy decides. Mirrored in pilot/fabric/network/rank_file.py. */
+ * there, and the proxy decides. Shared with pilot/fabric/network/rank_file.py. */
 #ifndef TOWLINE_FABRIC_NETWORK_H
 #define TOWLINE_FABRIC_NETWORK_H
 #include "port/port.h"
@@ -40,7 +40,6 @@ struct network_file {
     struct link links[MAX_LINKS];
     char command[]; /* for shim_half_start */
 };
-SIZE_IN_PYTHON(sizeof(struct network_file), 27088, towline.pilot.fabric.network.rank_file.Shared);
 
 /* How much of the check one rank has seen of another. */
 enum { HEARD_NOTHING, HEARD_GREETING, HEARD_CHECK };
@@ -55,6 +54,5 @@ struct packet {
     uint16_t heard;
     char bytes[];
 };
-SIZE_IN_PYTHON(sizeof(struct packet), 40, towline.pilot.fabric.network.rank_file.PACKET);
 
 #endif

@@ -1,9 +1,8 @@
 /* The file `fabric.node`, shared by the ranks of one node, their proxy and its router. The proxy lays it out and
- * chooses every limit in it. Mirrored in pilot/fabric/router/node_file.py. Restored processes of every
+ * chooses every limit in it. Shared with pilot/fabric/router/node_file.py. Restored processes of every
  * release map it, so it must not change: new shared state goes into new files. */
 #ifndef TOWLINE_FABRIC_NODE_H
 #define TOWLINE_FABRIC_NODE_H
-#include "layout.h"
 #include <stdatomic.h>
 #include <stddef.h>
 #include <stdint.h>
@@ -76,23 +75,5 @@ struct mailbox {
 struct waits {
     uint64_t count, last_exchange;
 };
-
-/* Python addresses these in 64-bit words. */
-#define AT_WORD(type, field, word) _Static_assert(offsetof(struct type, field) == 8 * (word), "see node_file.py")
-AT_WORD(node, own_cores, 7);
-AT_WORD(node, limits, 10);
-AT_WORD(node, router_sleeps, 32);
-AT_WORD(node, spawned_changes, 36);
-AT_WORD(node, mailbox_of, 48);
-SIZE_IN_PYTHON(offsetof(struct record, bytes), 16, towline.pilot.fabric.router.node_file._RECORD);
-SIZE_IN_PYTHON(offsetof(struct node, limits) + sizeof(struct limits), 144,
-               towline.pilot.fabric.router.node_file._HEADER);
-AT_WORD(mailbox, router_wants_room, 2);
-AT_WORD(mailbox, phase, 16);
-AT_WORD(mailbox, plane, 19);
-AT_WORD(mailbox, highest_calls, 21);
-AT_WORD(mailbox, rings, 32);
-AT_WORD(mailbox, rings[1].consumed, 80);
-AT_WORD(mailbox, peers, 32 + 32 * 13);
 
 #endif

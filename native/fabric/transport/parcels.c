@@ -5,7 +5,7 @@
  * cut the proxy saves what is in these rings with the streams' bytes.
  *
  * A large parcel within a node is lent: the OFFER carries the buffer's address, and the receiver copies from there in
- * one go. Where the kernel refuses that, the receiver asks for the bytes as usual. Mirrored in
+ * one go. Where the kernel refuses that, the receiver asks for the bytes as usual. Shared with
  * pilot/fabric/parcel_rings.py. */
 #include "messages.h"
 #include <errno.h>

@@ -1,5 +1,5 @@
 /* The file `fabric.placement`: where each rank is in this incarnation, and what the proxy has chosen for collectives
- * and sockets. Mirrored in pilot/fabric/placement.py. A job below SINCE_OWN_COLLECTIVES has none. */
+ * and sockets. Shared with pilot/fabric/placement.py. A job below SINCE_OWN_COLLECTIVES has none. */
 #ifndef TOWLINE_FABRIC_PLACEMENT_H
 #define TOWLINE_FABRIC_PLACEMENT_H
 #include "fabric/fabric.h"
@@ -34,7 +34,6 @@ struct placement {
     struct tuning tuning;
     struct place places[]; /* by rank */
 };
-_Static_assert(offsetof(struct placement, places) == 19 * 8, "see placement.py");
 
 /* A process keeps each placement that it has had. They are numbered from 0, and null is returned if there is none. */
 const struct placement *placement_of(int generation);

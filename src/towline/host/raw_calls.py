@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 from towline.host.elf import GLIBC, code_of, read_linkage
+from towline.host.layouts.image import SHIM_MARK
 from towline.protocol.base import Refusal
 
 if TYPE_CHECKING:
@@ -25,7 +26,7 @@ _TRANSLATED = (
     | {56: "clone", 435: "clone3", 57: "fork", 58: "vfork", 61: "wait4", 247: "waitid"}
     | {62: "kill", 200: "tkill", 234: "tgkill", 13: "rt_sigaction", 79: "getcwd"}
 )
-MARK = 0x546F776C696E65  # SHIM_MARK in native/image/syscall.h. Code that passes it means to ask the kernel itself
+MARK = SHIM_MARK  # code that passes it means to ask the kernel itself
 # The second is only in a sanitizer's runtime, which uses its ids only for itself.
 _SIGNS_OF_EXEMPTION = (MARK.to_bytes(8, "little"), b"SanitizerTool\0")
 _SIGN_OF_GO = b"\0.gopclntab\0"

@@ -1,13 +1,12 @@
-"""The page that a proxy shares with an incarnation's ranks. Mirrors `struct node_page` in native/shim.h."""
+"""The page that a proxy shares with an incarnation's ranks. It is `struct node_page` in native/shim.h."""
 
 import mmap
 import os
 from pathlib import Path
 
 from towline.host.clock import now_s
+from towline.host.layouts import image as native
 from towline.protocol.levels import LEVEL
-
-_LEASE_UNTIL, _LEVEL = 0, 1  # in 64-bit words
 
 
 class NodePage:
@@ -15,14 +14,14 @@ class NodePage:
         fd = os.open(run_dir / "node.page", os.O_RDWR | os.O_CREAT, 0o600)
         try:
             os.ftruncate(fd, mmap.PAGESIZE)
-            self._words = memoryview(mmap.mmap(fd, mmap.PAGESIZE)).cast("q")
+            self._page = native.NodePage.from_buffer(mmap.mmap(fd, mmap.PAGESIZE))
         finally:
             os.close(fd)
-        self._words[_LEVEL] = level
+        self._page.level = level
 
     def lease_until(self, instant_s: float) -> None:
-        self._words[_LEASE_UNTIL] = int(instant_s * 1e9)
+        self._page.lease_until_ns = int(instant_s * 1e9)
 
     @property
     def leased(self) -> bool:
-        return now_s() * 1e9 < self._words[_LEASE_UNTIL]
+        return bool(now_s() * 1e9 < self._page.lease_until_ns)

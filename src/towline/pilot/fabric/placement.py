@@ -1,14 +1,15 @@
 """The file `fabric.placement`: where each rank is, and the choices that its collectives and sockets follow.
 
-Mirrors native/fabric/transport/placement.h. A rank keeps each incarnation's file, and a communicator's ranks change to
+See native/fabric/transport/placement.h. A rank keeps each incarnation's file, and a communicator's ranks change to
 a newer one together. So the figures here may change between releases, and no result depends on them.
 """
 
-import struct
 from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 
+from towline.host.layouts import fabric as native
+from towline.host.layouts import packer
 from towline.protocol.levels import Since
 from towline.protocol.networks import TCP
 from towline.protocol.orders import Launch
@@ -40,6 +41,8 @@ class Tuning(NamedTuple):
 
 
 TUNING = Tuning()
+_HEADER = packer(native.Placement, "epoch nodes" + "".join(f" tuning.{name}" for name in Tuning._fields))
+_PLACE = packer(native.Place, "node site")
 # A provider's message costs about as much as one within a node, so only tiny blocks are worth combining.
 _ON_A_PROVIDER = {"relayed_bytes": 0, "bundled_block_bytes": 2 << 10, "node_pair_bytes": 8 << 10}
 
@@ -55,5 +58,5 @@ def write(run_dir: Path, launch: Launch, node_of: Sequence[int]) -> None:
         node_of = [0] * len(node_of)
     sites, tuning = [node.endpoint.site for node in launch.nodes], _tuning_for(launch)
     site_of = [sites.index(site) for site in sites]
-    header = struct.pack(f"<{2 + len(tuning)}Q", launch.incarnation.epoch, len(sites), *tuning)
-    (run_dir / NAME).write_bytes(header + b"".join(struct.pack("<ii", node, site_of[node]) for node in node_of))
+    header = _HEADER.pack(launch.incarnation.epoch, len(sites), *tuning)
+    (run_dir / NAME).write_bytes(header + b"".join(_PLACE.pack(node, site_of[node]) for node in node_of))

@@ -12,6 +12,7 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 
 from towline.host.heap import release_unused_memory
+from towline.host.layouts.files import FIRST_FILES, MAX_FILES, OUTSIDE
 from towline.host.native import NATIVE_DIR
 from towline.host.tasks import Tasks
 from towline.pilot.contracts import Frozen, NodeContext, RankSetup
@@ -52,7 +53,7 @@ from towline.pilot.files.replica.changes import (
     Stuck,
 )
 from towline.pilot.files.replica.counted_writes import CountedWrites
-from towline.pilot.files.replica.file_table import FIRST_FILES, MAX_FILES, OUTSIDE, FileTable
+from towline.pilot.files.replica.file_table import FileTable
 from towline.pilot.files.replica.inode_records import InodeRecords
 from towline.pilot.files.replica.model import Inode
 from towline.pilot.files.replica.replica import Replica

@@ -1,4 +1,4 @@
-"""A rank's clocks, which go on from the cut after a move. Mirrors `rank_clocks` in native/image/clocks.c.
+"""A rank's clocks, which go on from the cut after a move. See `rank_clocks` in native/image/clocks.c.
 
 The offsets are the same for all of a rank's processes, also those that start later. Ranks that stay together keep one
 clock.
@@ -12,13 +12,15 @@ from dataclasses import dataclass, field
 from functools import cache
 from pathlib import Path
 
+from towline.host.layouts import image as native
+from towline.host.layouts import packer
 from towline.pilot.process import procfs
 
 Readings = Mapping[int, int]  # nanoseconds by clock
 
 _MONOTONIC_COARSE, _BOOTTIME_ALARM = 6, 9
 _SAME_AS = {_MONOTONIC_COARSE: time.CLOCK_MONOTONIC, _BOOTTIME_ALARM: time.CLOCK_BOOTTIME}
-_FILE = struct.Struct("10q4q")
+_FILE = packer(native.RankClocks, "offsets_ns vdso_part_bytes")
 _TICK_NS = 10_000_000
 _COARSE_STEP_NS = 10_000_000  # a coarse clock lags by up to this much, and must not go back either
 
@@ -31,7 +33,7 @@ def read_host() -> Readings:
 @cache
 def _vdso_part_bytes() -> list[int]:
     sizes = [part.size_bytes for part in procfs.vdso_parts(os.getpid())]
-    return sizes + [0] * (4 - len(sizes))
+    return sizes + [0] * (native.MAX_VDSO_PARTS - len(sizes))
 
 
 @dataclass
@@ -51,7 +53,7 @@ class RankClocks:
         return self.starts.get(pid, max(0, host_ticks + int(self.offsets_ns.get(time.CLOCK_BOOTTIME, 0) / _TICK_NS)))
 
     def publish(self, run_dir: Path, rank: int) -> None:
-        offsets = [self.offsets_ns.get(_SAME_AS.get(clock, clock), 0) for clock in range(_BOOTTIME_ALARM + 1)]
+        offsets = [self.offsets_ns.get(_SAME_AS.get(clock, clock), 0) for clock in range(native.CLOCKS)]
         (run_dir / f"clocks-{rank & 0xFFFF_FFFF}").write_bytes(_FILE.pack(*offsets, *_vdso_part_bytes()))
         for pid, ticks in self.starts.items():
             (run_dir / f"start-{rank & 0xFFFF_FFFF}-{pid}").write_bytes(struct.pack("q", ticks))

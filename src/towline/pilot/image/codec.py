@@ -12,24 +12,19 @@ import numpy as np
 import numpy.typing as npt
 from blake3 import blake3
 
+from towline.host.layouts import image as native
 from towline.host.native import NATIVE_DIR
 from towline.pilot.image.records import CannotRestore
 from towline.pilot.process.layout import PAGE_BYTES
 from towline.store.api import MAX_CHUNK_BYTES, Data
 from towline.store.pool import LEAST_POOLED_BYTES, borrow, finish
 
-FINGERPRINT = np.dtype("V32")
-PAGE = np.dtype(
-    [
-        *(("print", FINGERPRINT), ("address", "<u8"), ("chunk", "<i4"), ("slot", "<u2"), ("size_bytes", "<u2")),
-        *(("source", "<u4"), ("keeps_zeros", "<u4")),
-    ]
-)
-NOT_STORED = -1  # in place of a page's chunk. A page of zeros that is left out gets a lower number
-MAX_SLOTS = 4096
+FINGERPRINT = np.dtype(f"V{ctypes.sizeof(native.Fingerprint)}")
+PAGE = np.dtype([(name, FINGERPRINT if name == "print" else kind) for name, kind, *_ in native.Page._fields_])
+NOT_STORED = native.NOT_STORED  # in place of a page's chunk. A page of zeros that is left out gets a lower number
+MAX_SLOTS = native.MAX_SLOTS
 RAW_PAGES_A_CHUNK = (MAX_CHUNK_BYTES - 2) // (PAGE_BYTES + 2)
-SSE2, AVX2, AVX512 = range(3)
-_KEY_BYTES = PAGE_BYTES + 3 * 64
+SSE2, AVX2, AVX512 = native.WITH_SSE2, native.WITH_AVX2, native.WITH_AVX512
 
 Table = npt.NDArray[np.void]
 
@@ -50,15 +45,8 @@ class Key:
 
     def __init__(self, seed: bytes | None = None) -> None:
         self.seed = os.urandom(32) if seed is None else seed
-        self._expanded = blake3(self.seed).digest(_KEY_BYTES)
+        self._expanded = blake3(self.seed).digest(native.KEY_BYTES)
         self.address = _address(self._expanded)
-
-
-class _OpenChunk(ctypes.Structure):
-    _fields_ = (
-        *((name, ctypes.c_int64) for name in ("data", "room_bytes", "used_bytes", "number", "slots")),
-        ("table", ctypes.c_uint16 * MAX_SLOTS),
-    )
 
 
 class OpenChunk:
@@ -67,7 +55,7 @@ class OpenChunk:
     def __init__(self, number: int, most_pages: int) -> None:
         self.number = number
         self._data = borrow(min(MAX_CHUNK_BYTES, most_pages * (PAGE_BYTES + 2) + 2))
-        self._state = _OpenChunk(_address(self._data), len(self._data), 0, number, 0)
+        self._state = native.OpenChunk(_address(self._data), len(self._data), 0, number, 0)
 
     def add(self, key: Key, fd: int, pages: Table) -> int:
         """Reads the pages from their `source` in the file, and gives those that have changed their place in this chunk.

@@ -14,6 +14,8 @@ import struct
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple, Protocol
 
+from towline.host.layouts import image as native
+from towline.host.layouts import packer
 from towline.host.tasks import Tasks, cancel_all
 from towline.net.sockets import short_path
 from towline.pilot.contracts import NodeContext
@@ -23,20 +25,19 @@ from towline.pilot.process import procfs
 from towline.protocol.base import Record
 from towline.protocol.steps import Inherited
 
-DATA_BYTES = 1 << 16
-OPEN_FILE = -1
-_QUESTION = struct.Struct("<3i")  # the step, or 0 at first; a mask of signals; the bytes that follow, or -1 for no news
-_ANSWER = struct.Struct("<5i")  # the step; whether input is wanted; the instruction's action and number; its bytes
+DATA_BYTES, OPEN_FILE = native.DATA_BYTES, native.OPEN_FILE
+# The step is 0 at first. `signals` is a mask, and `bytes` counts those that follow, or is -1 for no news.
+_QUESTION = packer(native.Question, "step signals bytes", whole=False)
+_ANSWER = packer(native.Answer, "step wants_input action number bytes", whole=False)
 
 
 class Action(enum.IntEnum):
-    WAIT = 0
-    WRITE = 1  # the data to the descriptor `number`, or to OPEN_FILE
-    OPEN = (
-        2  # the file that the data names, with the flags `number`, in place of the last. If it cannot, it exits with 1
-    )
-    EXIT = 3  # with the status `number`
-    READ = 4  # the open file's next bytes, which come with the next question in place of input
+    WAIT = native.WAIT
+    WRITE = native.WRITE  # the data to the descriptor `number`, or to OPEN_FILE
+    # The file that the data names, with the flags `number`, in place of the last. If it cannot, it exits with 1.
+    OPEN = native.OPEN
+    EXIT = native.EXIT  # with the status `number`
+    READ = native.READ  # the open file's next bytes, which come with the next question in place of input
 
 
 class Instruction(NamedTuple):

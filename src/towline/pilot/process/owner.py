@@ -1,10 +1,13 @@
-"""The user and group ids that a rank knows: those of the account that it started in. Mirrors native/image/owner.c."""
+"""The user and group ids that a rank knows: those of the account that it started in. See native/image/owner.c."""
 
 import os
-import struct
 from pathlib import Path
 
+from towline.host.layouts import packer
+from towline.host.layouts.image import SwappedIds
+
 Owner = tuple[int, int]
+_FILE = packer(SwappedIds, "users groups")
 
 
 def present() -> Owner:
@@ -13,12 +16,13 @@ def present() -> Owner:
 
 def publish(run_dir: Path, rank: int, known: Owner) -> None:
     if known != (real := present()):
-        _path(run_dir, rank).write_bytes(struct.pack("4I", known[0], real[0], known[1], real[1]))
+        _path(run_dir, rank).write_bytes(_FILE.pack(known[0], real[0], known[1], real[1]))
 
 
 def swapped(run_dir: Path, rank: int) -> list[tuple[int, int]]:
     """The two users, and then the two groups. Raises OSError if the rank is in its first account."""
-    return list(struct.iter_unpack("2I", _path(run_dir, rank).read_bytes()))
+    ids = _FILE.unpack(_path(run_dir, rank).read_bytes())
+    return [ids[:2], ids[2:]]
 
 
 def _path(run_dir: Path, rank: int) -> Path:

@@ -6,19 +6,21 @@ processes of a job have one id: they share $TMPDIR, and name files after their i
 
 import re
 import secrets
-import struct
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
+from towline.host.layouts import image as native
+from towline.host.layouts import packer
 from towline.pilot.process import procfs
 from towline.pilot.process.layout import RUN_DIR_FD
 
 MAX_PROCESSES = 1023  # of one rank; the rank parent takes one more entry
 _RANK_VARIABLE = re.compile(rb"(?:^|\0)TOWLINE_RANK=(-?\d+)\0")
-_HOST_PID_BITS = 22
-NOBODY = 1 << _HOST_PID_BITS  # above all of the kernel's ids. The library gives it for one that is stale
+_PAIR, _WINDOW = packer(native.IdPair, "program host"), packer(native.IdWindow, "first_host host_limit first count")
+_HOST_PID_BITS = native.HOST_PID_BITS
+NOBODY = native.NOBODY  # above all of the kernel's ids. The library gives it for one that is stale
 _GENERATIONS = 511  # and 0, which leaves the host's ids as they are, and so is never for a restored rank
 _SHORT_IDS, _WINDOW_FILE = range(NOBODY + 1, 10**7), "pid-window"
 GENERATIONS_OF_VERSION_5 = range(256)  # such an image does not say which it holds
@@ -50,7 +52,7 @@ class Window(NamedTuple):
 
     def publish(self, run_dir: Path) -> None:
         if not (path := run_dir / _WINDOW_FILE).exists():  # or else processes may be reading it
-            path.write_bytes(struct.pack("4i", *self))
+            path.write_bytes(_WINDOW.pack(*self))
 
 
 def next_generation(node: int, last: int, held: Collection[int], of_ended: Collection[int] = ()) -> int:
@@ -101,20 +103,19 @@ class PidTable:
         if (rank := rank_of(pid)) is None:
             return cls()
         run_dir = Path(f"/proc/{pid}/fd/{RUN_DIR_FD}")
-        (generation, _), *pairs = struct.iter_unpack("2i", _path(run_dir, rank).read_bytes())
+        (generation, _), *pairs = _PAIR.iter_unpack(_path(run_dir, rank).read_bytes())
         table = cls(generation, restored={host_id: program_id for program_id, host_id in pairs})
         if not pairs and (run_dir / _WINDOW_FILE).exists():
-            table.window = Window(*struct.unpack("4i", (run_dir / _WINDOW_FILE).read_bytes()))
+            table.window = Window(*_WINDOW.unpack((run_dir / _WINDOW_FILE).read_bytes()))
         return table
 
     def publish(self, run_dir: Path, rank: int) -> None:
-        pairs = [pid for host_pid, program_pid in self.restored.items() for pid in (program_pid, host_pid)]
-        table = struct.pack(f"{2 + len(pairs)}i", self.generation, len(self.restored), *pairs)
-        _path(run_dir, rank).write_bytes(table)
+        pairs = (_PAIR.pack(program_pid, host_pid) for host_pid, program_pid in self.restored.items())
+        _path(run_dir, rank).write_bytes(_PAIR.pack(self.generation, len(self.restored)) + b"".join(pairs))
 
     def add_threads(self, run_dir: Path, rank: int) -> None:
         """Each restored thread but a process's first has appended its ids to the file."""
-        _, *pairs = struct.iter_unpack("2i", _path(run_dir, rank).read_bytes())
+        _, *pairs = _PAIR.iter_unpack(_path(run_dir, rank).read_bytes())
         self.restored = {host_id: program_id for program_id, host_id in pairs}
 
     @staticmethod

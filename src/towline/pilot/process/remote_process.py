@@ -9,23 +9,25 @@ import threading
 from collections.abc import Iterator
 from enum import IntEnum
 
+from towline.host.layouts import image as native
+from towline.host.layouts import packer
 from towline.store.api import Data
 
-_OP = struct.Struct("8q")
+_OP = packer(native.Op, "number arg wants_reply")
 _RESULT = struct.Struct("q")
 
 
 class Call(IntEnum):
     """x86-64 system calls, and below zero the remote process's own operations."""
 
-    SHOW_FD = -8
-    COPY = -7
-    FORK = -6
-    MOVE_CHANNEL = -5
-    TAKE_FD = -4
-    CALL = -3
-    RECEIVE = -2
-    SEND = -1
+    SHOW_FD = native.OP_SHOW_FD
+    COPY = native.OP_COPY
+    FORK = native.OP_FORK
+    MOVE_CHANNEL = native.OP_MOVE_CHANNEL
+    TAKE_FD = native.OP_TAKE_FD
+    CALL = native.OP_CALL
+    RECEIVE = native.OP_RECEIVE
+    SEND = native.OP_SEND
     CLOSE = 3
     MMAP = 9
     MPROTECT = 10

@@ -1,29 +1,19 @@
-"""Drives a port from Python, in a lower half as a rank does. Mirrors native/port/port.h.
+"""Drives a port from Python, in a lower half as a rank does. See native/port/port.h.
 
 Only for a process of its own that has no threads and no signal handlers.
 """
 
 import ctypes
-from ctypes import c_char, c_char_p, c_long, c_void_p
+from ctypes import c_char_p, c_long, c_void_p
 
+from towline.host.layouts import fabric as native
 from towline.host.native import NATIVE_DIR
 
-NAME_BYTES, PROBLEM_BYTES = 128, 256
-_MAX_ARRIVALS, _HAS_DIED = 16, -7000
+NAME_BYTES = native.PORT_NAME_BYTES
 
 
 class PortError(Exception):
     pass
-
-
-class PortLayout(ctypes.Structure):
-    _fields_ = (
-        *((name, c_void_p) for name in ("open", "close", "meet", "send", "poll", "packet")),
-        *((name, c_long) for name in ("packet_bytes", "inject_bytes", "slots", "free_slots")),
-        ("arrivals", c_long * 2 * _MAX_ARRIVALS),
-        ("name", ctypes.c_ubyte * NAME_BYTES),
-        ("problem", c_char * PROBLEM_BYTES),
-    )
 
 
 class Port:
@@ -32,17 +22,17 @@ class Port:
         self._shim.shim_half_start.restype, self._shim.shim_half_call.restype = c_void_p, c_long
         if not (address := self._shim.shim_half_start(command, c_long(len(command)))):
             raise PortError("towline-port does not start inside another process, which needs Linux 5.11")
-        self._port = PortLayout.from_address(address)
+        self._port = native.Port.from_address(address)
         if self._call(self._port.open):
             raise PortError(self.problem)
         self.name = bytes(self._port.name)
 
     @property
     def problem(self) -> str:
-        return str(self._port.problem.decode(errors="replace"))
+        return bytes(self._port.problem).partition(b"\0")[0].decode(errors="replace")
 
     def _call(self, function: int, *arguments: object) -> int:
-        if (result := self._shim.shim_half_call(c_void_p(function), *arguments)) == _HAS_DIED:
+        if (result := self._shim.shim_half_call(c_void_p(function), *arguments)) == native.HALF_HAS_DIED:
             raise PortError("the provider crashed")
         return int(result)
 
@@ -59,7 +49,8 @@ class Port:
         return not self._call(self._port.send, c_long(address), c_long(len(packet)))
 
     def poll(self) -> list[bytes]:
-        return [ctypes.string_at(*each) for each in self._port.arrivals[: self._call(self._port.poll)]]
+        arrivals = self._port.arrivals[: self._call(self._port.poll)]
+        return [ctypes.string_at(each.iov_base, each.iov_len) for each in arrivals]
 
     def close(self) -> None:
         self._call(self._port.close)

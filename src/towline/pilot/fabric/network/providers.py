@@ -9,9 +9,9 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from towline.host.layouts.fabric import MAX_LINKS
 from towline.host.native import NATIVE_DIR
 
-MAX_LINKS = 128  # as in native/fabric/transport/network.h
 _LOADER = "/lib64/ld-linux-x86-64.so.2"
 # The pilot's variables that a port gets. Slingshot's name the network that the queue has given the allocation.
 _SITES_VARIABLES = ("FI_", "SLINGSHOT_", "CXI_", "PSM3_", "HFI_", "OPX_", "RDMAV_", "IBV_", "MLX5_", "UCX_")

@@ -1,4 +1,4 @@
-"""The file `network.RANK`. Mirrors native/fabric/transport/network.h, which explains the fields."""
+"""The file `network.RANK`. native/fabric/transport/network.h explains the fields."""
 
 import ctypes
 import enum
@@ -7,44 +7,27 @@ import mmap
 import os
 import secrets
 import struct
-from ctypes import c_int64, c_uint64
 from pathlib import Path
 
-from towline.pilot.fabric.network.port import NAME_BYTES, PROBLEM_BYTES
-from towline.pilot.fabric.network.providers import MAX_LINKS
+from towline.host.layouts import fabric as native
+from towline.host.layouts import packer
+from towline.pilot.fabric.network.port import NAME_BYTES
 from towline.pilot.fabric.router.node_file import Mailbox
 from towline.protocol.base import Record
 
-PACKET = struct.Struct("<3Q3I2H")
+PACKET = packer(native.Packet, "secret sent received epoch sender length kind heard")
 _LOCK = struct.Struct("hhqqi4x")
 _Name = ctypes.c_ubyte * NAME_BYTES
 
 
 class PortState(enum.IntEnum):
-    UNUSED, OPENING, OPEN, FAILED = range(4)
+    UNUSED, OPENING, OPEN, FAILED = native.PORT_UNUSED, native.PORT_OPENING, native.PORT_OPEN, native.PORT_FAILED
 
 
-class Link(ctypes.Structure):
-    _fields_ = (
-        *((name, c_uint64) for name in ("peer", "secret", "greets", "has_gone", "unneeded")),
-        ("name", _Name),
-        *((name, c_uint64) for name in ("sent_bytes", "sent", "confirmed", "refused", "is_proven")),
-    )
-
+class Link(native.Link):
     @property
     def is_unconfirmed(self) -> bool:
         return bool(self.confirmed < self.sent and not self.has_gone)
-
-
-class Shared(ctypes.Structure):
-    _fields_ = (
-        *((name, c_uint64) for name in ("secret", "orders", "link_count")),
-        *((name, c_int64) for name in ("hand_over", "handed_over")),
-        *((name, c_uint64) for name in ("state", "pid", "calls", "unread_bytes", "is_finishing")),
-        ("name", _Name),
-        ("problem", ctypes.c_char * PROBLEM_BYTES),
-        ("links", Link * MAX_LINKS),
-    )
 
 
 class Contact(Record):
@@ -59,9 +42,9 @@ class RankFile:
         self.mailbox = mailbox
         self._path, self.drained = run_dir / f"network.{rank}", run_dir / f"drained.{rank}"
         with open(os.open(self._path, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600), "r+b") as file:
-            file.write(bytes(Shared(secret=secrets.randbits(64))) + command)
+            file.write(bytes(native.NetworkFile(secret=secrets.randbits(64))) + command)
             file.flush()
-            self.shared = Shared.from_buffer(mmap.mmap(file.fileno(), 0))
+            self.shared = native.NetworkFile.from_buffer(mmap.mmap(file.fileno(), 0))
         self.links: dict[int, Link] = {}  # by peer
 
     @property
@@ -70,10 +53,10 @@ class RankFile:
 
     @property
     def problem(self) -> str:
-        return str(self.shared.problem.decode(errors="replace"))
+        return bytes(self.shared.problem).partition(b"\0")[0].decode(errors="replace")
 
     def link_to(self, peer: int, contact: Contact, *, greets: bool) -> None:
-        link = self.links.get(peer) or self.shared.links[len(self.links)]
+        link = self.links.get(peer) or Link.from_buffer(self.shared.links[len(self.links)])
         link.peer, link.secret, link.name = peer, contact.secret, _Name.from_buffer_copy(contact.name)
         link.greets |= greets
         self.links[peer] = link

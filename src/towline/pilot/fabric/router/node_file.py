@@ -1,10 +1,10 @@
-"""The file `fabric.node`: the mailboxes of one node's ranks. Mirrors native/fabric/transport/node.h.
+"""The file `fabric.node`: the mailboxes of one node's ranks. See native/fabric/transport/node.h.
 
 Each pair of ranks has a byte stream, which Python never looks into. It travels in records: (peer, bytes).
 """
 
 import contextlib
-import enum
+import ctypes
 import errno
 import itertools
 import mmap
@@ -14,26 +14,34 @@ import struct
 import threading
 from collections.abc import Iterator, Sequence
 from pathlib import Path
-from typing import NamedTuple
 
+from towline.host.layouts import fabric as native
+from towline.host.layouts import packer
+from towline.host.layouts.fabric import MAX_PLANES as MAX_PLANES
+from towline.host.layouts.fabric import RINGS as RINGS
+from towline.host.layouts.fabric import Limits as Limits
+from towline.host.layouts.fabric import Phase as Phase
 from towline.protocol.spawned import is_spawned
 
 NAME = "fabric.node"
 _SPAWNED_PREFIX = "mailbox."  # and its number: a file that holds one mailbox
-MAX_PLANES = 4
-RINGS = 1 + MAX_PLANES + 8  # in each mailbox
 
-_HEADER = struct.Struct("<18Q")
-_RECORD = struct.Struct("<QII")  # stamp, peer, length
-_PEER_AND_LENGTH = struct.Struct("<II")
+_RECORD = packer(native.Record, "stamp peer length")
+_PEER_AND_LENGTH = struct.Struct("<II")  # of a record, which gets its stamp only after these
 _ALIGNMENT = 64
 
-# Positions in 64-bit words: in the file, and then in a mailbox.
-_OWN_CORES, _SPIN_NS, _ROUTER_SLEEPS, _SPAWNED_CHANGED, _MAILBOX_OF = 7, 8, 32, 32 + MAX_PLANES, 48
-_SLEEPS, _NOTICES, _ROUTER_WANTS_ROOM, _PHASE, _EXCHANGES, _WAITED_NS, _PLANE = 0, 1, 2, 16, 17, 18, 19
-_HIGHEST_CALLS = range(21, 32)
-_FIRST_RING, _RING_WORDS, _CONSUMED = 32, 32, 16
-_PEERS = _FIRST_RING + RINGS * _RING_WORDS
+
+def _words(structure: type[ctypes.Structure], fields: str) -> list[int]:
+    return [getattr(structure, name).offset // 8 for name in fields.split()]
+
+
+# Positions in 64-bit words, since a router reads a memoryview quicker than a ctypes structure.
+_OWN_CORES, _SPIN_NS, _ROUTER_SLEEPS = _words(native.Node, "own_cores spin_ns router_sleeps")
+_SPAWNED_CHANGED, _MAILBOX_OF = _words(native.Node, "spawned_changes mailbox_of")
+_SLEEPS, _NOTICES, _ROUTER_WANTS_ROOM, _PHASE = _words(native.Mailbox, "sleeps notices router_wants_room phase")
+_EXCHANGES, _WAITED_NS, _PLANE, _FIRST_RING, _PEERS = _words(native.Mailbox, "exchanges waited_ns plane rings peers")
+_HIGHEST_CALLS = range(*_words(native.Mailbox, "highest_calls rings"))
+_RING_WORDS, [_CONSUMED] = ctypes.sizeof(native.Ring) // 8, _words(native.Ring, "consumed")
 
 _fence_lock = threading.Lock()
 
@@ -42,26 +50,6 @@ def memory_fence() -> None:
     """Orders an earlier store before a later load, which x86 otherwise does not. Taking a lock does that."""
     with _fence_lock:
         pass
-
-
-class Limits(NamedTuple):
-    """As `struct limits`, which explains them."""
-
-    first_window_bytes: int
-    max_window_bytes: int
-    growth_bytes: int
-    bulk_bytes: int
-    small_bytes: int
-    stuck_ns: int
-    relief_bytes: int
-    busy_patience: int
-
-
-class Phase(enum.IntEnum):
-    BEFORE_MPI = 0
-    IN_MPI = 1
-    AFTER_MPI = 2
-    ENDED = 3
 
 
 def _round_up(size: int, unit: int) -> int:
@@ -238,7 +226,9 @@ class NodeFile:
 
     def __init__(self, run_dir: Path) -> None:
         memory = _map(path := run_dir / NAME)
-        salt, _, ranks, ring_bytes, first_at, mailbox_bytes, rings_at, *_ = _HEADER.unpack_from(memory)
+        node = native.Node.from_buffer_copy(memory)
+        salt, ranks, ring_bytes, rings_at = node.salt, node.ranks, node.ring_bytes, node.rings_at
+        first_at, mailbox_bytes = node.first_mailbox_at, node.mailbox_bytes
         self.salt: int = salt
         self._words = memory[:first_at].cast("q")
         self.mailboxes = {
@@ -300,13 +290,13 @@ class NodeFile:
         first_at = _round_up(8 * (_MAILBOX_OF + ranks), mmap.PAGESIZE)
         rings_at = _round_up(8 * (_PEERS + 4 * ranks), mmap.PAGESIZE)
         mailbox_bytes = rings_at + RINGS * ring_bytes
-        salt = secrets.randbits(64) | 1
-        layout = ranks, ring_bytes, first_at, mailbox_bytes, rings_at
-        header = _HEADER.pack(salt, epoch, *layout, own_cores, int(spin_s * 1e9), planes, *limits)
+        node = native.Node(salt=secrets.randbits(64) | 1, epoch=epoch, ranks=ranks, ring_bytes=ring_bytes)
+        node.first_mailbox_at, node.mailbox_bytes, node.rings_at = first_at, mailbox_bytes, rings_at
+        node.own_cores, node.spin_ns, node.planes, node.limits = own_cores, int(spin_s * 1e9), planes, limits
         index_of = {rank: index for index, rank in enumerate(local)}
         table = struct.pack(f"<{ranks}q", *(index_of.get(rank, -1) for rank in range(ranks)))
         with open(os.open(run_dir / NAME, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
-            file.write(header.ljust(8 * _MAILBOX_OF, b"\0") + table)
+            file.write(bytes(node)[: 8 * _MAILBOX_OF] + table)  # the table begins within the padding at its end
             file.truncate(first_at + len(local) * mailbox_bytes)
         return cls(run_dir)
 

@@ -7,10 +7,10 @@ with it. A file that has been recalled is not claimed again: each write to it is
 import asyncio
 from collections import Counter, defaultdict
 
+from towline.host.layouts.files import FOREIGN, KEEPS_UNFETCHED, MAPPED_ELSEWHERE, QUIET, SOLE
 from towline.host.tasks import Wakeup
 from towline.pilot.files.coherence.exchange import Exchange
 from towline.pilot.files.replica.changes import Claimed, Recalled, Released
-from towline.pilot.files.replica.file_table import FOREIGN, KEEPS_UNFETCHED, MAPPED_ELSEWHERE, QUIET, SOLE
 from towline.pilot.files.replica.model import is_library
 from towline.pilot.files.replica.replica import Replica
 

@@ -7,8 +7,8 @@ import os
 from collections.abc import AsyncIterator
 
 from towline.host.holes import punch_holes
+from towline.host.layouts.files import MAPPED
 from towline.pilot.files.replica.disk import is_in_use
-from towline.pilot.files.replica.file_table import MAPPED
 from towline.pilot.files.replica.replica import Replica
 from towline.store.paged.names import is_of_dataset
 

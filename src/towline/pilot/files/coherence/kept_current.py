@@ -3,9 +3,9 @@
 from collections import defaultdict
 from collections.abc import Sequence
 
+from towline.host.layouts.files import MAPPED
 from towline.pilot.files.coherence.content import Content, Piece
 from towline.pilot.files.replica.changes import Change, Linked, NameChange, Renamed, Resized, Wrote
-from towline.pilot.files.replica.file_table import MAPPED
 from towline.pilot.files.replica.model import is_library
 from towline.pilot.files.replica.replica import Replica
 from towline.pilot.files.replica.spans import END, Spans

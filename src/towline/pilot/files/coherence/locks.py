@@ -12,12 +12,13 @@ import struct
 from collections import defaultdict
 from dataclasses import dataclass, field
 
+from towline.host.layouts.files import UNLOCKED
 from towline.host.tasks import Tasks, Wakeup
 from towline.pilot.files.coherence.exchange import Exchange
 from towline.pilot.files.coherence.hub import Probe, Probed
 from towline.pilot.files.coherence.token_holder import FIRST_USE_S
 from towline.pilot.files.outside.outside_locks import OutsideLocks
-from towline.pilot.files.replica.file_table import UNLOCKED, Entry
+from towline.pilot.files.replica.file_table import Entry
 from towline.pilot.files.replica.replica import Replica
 from towline.pilot.files.replica.spans import END
 

@@ -7,8 +7,9 @@ asks before it overwrites a range that may hold some (native/files/data.h), and 
 from collections import defaultdict, deque
 from collections.abc import Iterable
 
+from towline.host.layouts.files import USED
 from towline.pilot.files.replica.changes import Change, Wrote
-from towline.pilot.files.replica.file_table import ALL_UNFETCHED, USED, USED_BITS
+from towline.pilot.files.replica.file_table import ALL_UNFETCHED, USED_BITS
 from towline.pilot.files.replica.replica import Replica
 from towline.pilot.files.replica.spans import Spans
 

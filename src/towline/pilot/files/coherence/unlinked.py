@@ -8,11 +8,11 @@ import os
 from collections.abc import Callable
 
 from towline.host.clock import now_s
+from towline.host.layouts.files import FIRST_FILES
 from towline.host.tasks import batches
 from towline.pilot.files.coherence.exchange import Exchange
 from towline.pilot.files.replica.changes import ShortOfRoom
 from towline.pilot.files.replica.disk import is_in_use, is_open_elsewhere
-from towline.pilot.files.replica.file_table import FIRST_FILES
 from towline.pilot.files.replica.model import MOST_NAMELESS_INPUT_BYTES, is_changed_input, unlinked_name
 from towline.pilot.files.replica.replica import Replica
 from towline.store.paged.names import UNLINKED

@@ -100,7 +100,7 @@ class _Layout:
         self.laid.pages.append(page)
         self._model.latest_ns = max(self._model.latest_ns, *[record.changed_ns for record in records])
         self._count += len(records)
-        if self._count > (most_files := self._table.trailer.most_files):
+        if self._count > (most_files := self._table.header.most_files):
             raise CannotFollow(f"the working directory has more than {most_files:,} files, which is the limit")
 
     def _make_directories(self) -> None:

@@ -16,15 +16,15 @@ from pathlib import Path
 
 import msgspec
 
+from towline.host.layouts.files import BROUGHT, KERNELS_OWN, OUTSIDE, UNLOCKED, UNREAD
 from towline.pilot.files.outside.outside import Outside
-from towline.pilot.files.replica.file_table import BROUGHT, OUTSIDE, UNLOCKED, UNREAD, Entry, hash_name
+from towline.pilot.files.replica.file_table import Entry, hash_name
 from towline.pilot.files.replica.replica import Replica
 from towline.protocol.settings import MOUNTS_FILE, TIMES_FILE
 from towline.protocol.software import COPIES, LISTINGS, UNLISTED
 from towline.store import tree
 from towline.store.times import mtime_of
 
-_KERNELS_OWN = 2**64 - 1  # in native/files/call.h
 _KERNEL_FILE_SYSTEMS = {b"proc", b"sysfs", b"cgroup", b"cgroup2", b"devpts"}
 _MOST_ENTRIES, _MOST_CHANGED = 100_000, 1000
 _DIRECTORY_BYTES = 4096
@@ -50,7 +50,7 @@ class Identities:
         self._inherited: dict[bytes, int] = {}
         for line in Path("/proc/self/mountinfo").read_bytes().splitlines():
             if line.partition(b" - ")[2].split()[0] in _KERNEL_FILE_SYSTEMS:
-                self._table.add_key(_KERNELS_OWN, os.makedev(*map(int, line.split()[2].split(b":"))))
+                self._table.add_key(KERNELS_OWN, os.makedev(*map(int, line.split()[2].split(b":"))))
 
     def set_bundle(self, bundle: Path, entries: Mapping[str, tree.Entry]) -> None:
         self._bundle, self._brought = bytes(bundle.resolve()), entries

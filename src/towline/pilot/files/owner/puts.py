@@ -65,7 +65,7 @@ class Puts:
         for directory in directories:
             parent = model.inodes[parent].children[directory]
         if old_id := model.inodes[parent].children.get(name):
-            replica.file_table.trailer.directory_moves += 1  # a call that has just missed a deferred file is repeated
+            replica.file_table.header.directory_moves += 1  # a call that has just missed a deferred file is repeated
             replica.remove_files([Removed(old_id, parent, name, put.time_ns)])
             self._content.unread.paths.pop(old_id, None)
         created = Created(_file_id(put.key, path), parent, name, _mode_of(entry), put.time_ns, is_afresh=True)

@@ -17,9 +17,9 @@ import os
 import stat
 from collections.abc import Iterable, Mapping
 
+from towline.host.layouts.files import INCOMPLETE
 from towline.host.tasks import batches
 from towline.pilot.files.errors import Unseen
-from towline.pilot.files.replica.file_table import INCOMPLETE
 from towline.pilot.files.replica.mounts import COPY
 from towline.pilot.files.replica.replica import Replica
 from towline.pilot.files.replica.watches import Watches, is_local

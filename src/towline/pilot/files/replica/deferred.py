@@ -14,11 +14,12 @@ import stat
 from collections.abc import Callable, Iterable
 
 from towline.host.clock import now_s
+from towline.host.layouts.files import FOREIGN, INCOMPLETE, OUTSIDE
 from towline.host.tasks import batches
 from towline.pilot.access_times import unread_ns
 from towline.pilot.files.errors import Unseen
 from towline.pilot.files.replica.empty_files import LAID, EmptyFiles
-from towline.pilot.files.replica.file_table import FOREIGN, INCOMPLETE, NO_SLOT, OUTSIDE, FileTable
+from towline.pilot.files.replica.file_table import NO_SLOT, FileTable
 from towline.pilot.files.replica.idle_files import IdleFiles
 from towline.pilot.files.replica.model import Inode, Model, is_library
 from towline.pilot.files.replica.modes import Modes
@@ -70,9 +71,9 @@ class Deferred:
         """Each ends in a zero byte. It does no harm if some are of files that are on the disk."""
         table = self._table
         if parent not in self._incomplete:
-            if not table.trailer.layings:
+            if not table.header.layings:
                 os.mkdir(_DRAFTS, dir_fd=self._root_fd)
-                table.trailer.layings = table.stamp()
+                table.header.layings = table.stamp()
             table.entry(self._idle.slots[parent]).flags |= INCOMPLETE
             self._incomplete.add(parent)
         table.note_deferred(parent, names)
@@ -101,7 +102,7 @@ class Deferred:
                 if self.is_foreign(file.id):
                     table.entry(slot).flags |= FOREIGN
                 os.rename(draft, path, src_dir_fd=at, dst_dir_fd=at)
-        table.trailer.layings = table.stamp()
+        table.header.layings = table.stamp()
 
     def _packed(self, file: Inode) -> bytes:
         times_ns = file.atime_ns, file.mtime_ns, file.btime_ns, file.ctime_ns
@@ -114,7 +115,7 @@ class Deferred:
             self._drain()
             file_id = self._model.inodes[directory].children.get(name) if directory in self._model.inodes else None
             if file_id and (file := self._idle.glance(file_id)) and stat.S_ISLNK(file.mode):
-                self.lay_out_path(self._table.header.root + b"/" + self._model.path(directory, name))
+                self.lay_out_path(self._table.root + b"/" + self._model.path(directory, name))
             elif file_id:
                 self.lay_out([file_id])
 

@@ -20,7 +20,7 @@ class EarlyBytes:
 
         The node wrote them within its first `changes` changes, or in the batch that is being applied.
         """
-        self._table.trailer.early_bytes = stamp = self._table.stamp()
+        self._table.header.early_bytes = stamp = self._table.stamp()
         self._awaited.append((stamp, node, changes))
         self.release()
 
@@ -31,5 +31,5 @@ class EarlyBytes:
             stamp, node, changes = self._awaited[0]
             if header.changes_applied[node] < changes:
                 return
-            self._table.trailer.caught_up = stamp
+            self._table.header.caught_up = stamp
             self._awaited.popleft()

@@ -1,16 +1,18 @@
 """Makes many files of the right size, with no content yet, through native/files/staging.c."""
 
 import ctypes
-import struct
 from array import array
 from collections.abc import Sequence
 
+from towline.host.layouts import packer
+from towline.host.layouts.files import Laid
 from towline.pilot.files.replica.disk import checked, library
 from towline.pilot.files.replica.file_table import FileTable
 
 # The id, mode and size; the times of access, modification, birth and change; and whether the file has content, may have
 # holes, and is nameless.
-LAID = struct.Struct("QQqqqqq???29x")
+LAID_FIELDS = "id mode size atime_ns mtime_ns btime_ns ctime_ns has_content may_have_holes nameless"
+LAID = packer(Laid, LAID_FIELDS)
 
 
 class EmptyFiles:

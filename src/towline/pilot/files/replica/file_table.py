@@ -1,4 +1,4 @@
-"""The proxy's side of the memory that it shares with a job's processes. Mirrors native/files/file_table.h."""
+"""The proxy's side of the memory that it shares with a job's processes. See native/files/file_table.h."""
 
 import asyncio
 import ctypes
@@ -8,32 +8,42 @@ import itertools
 import mmap
 import os
 import secrets
-import struct
 import threading
 import weakref
 from collections.abc import Callable, Iterable, Iterator
-from ctypes import c_char, c_char_p, c_int16, c_int32, c_int64, c_uint8, c_uint64, c_void_p
+from ctypes import c_char_p, c_uint64, c_void_p
 from pathlib import Path
 from typing import Final
 
 from towline.host.holes import punch_holes
+from towline.host.layouts import files as native
+from towline.host.layouts import packer
+from towline.host.layouts.files import (
+    BLOCK_BYTES,
+    FIRST_FILES,
+    LOG_BYTES,
+    MAX_FILES,
+    MORE_SLOTS,
+    OUTSIDE,
+    SLOTS,
+    SLOTS_PER_MARK,
+    UNREAD,
+    Attributes,
+    WriteIntent,
+)
 from towline.host.native import NATIVE_DIR
 from towline.store.times import mtime_of
-from towline.store.tree import SOUGHT_NAME_BYTES
 
-SLOTS, FIRST_FILES, MORE_SLOTS, MAX_FILES = 1 << 20, 750_000, 1 << 21, 2_200_000
-LOG_BYTES, BLOCK_BYTES, MAX_NODES = 8 << 20, 1 << 16, 1 << 14
-STALE, FOREIGN, QUIET, SOLE, OUTSIDE, UNLOCKED, MAPPED, WRITABLE, UNREAD, BROUGHT = (1 << bit for bit in range(10))
-MAPPED_ELSEWHERE, KEEPS_UNFETCHED, MAY_RUN, INCOMPLETE = (1 << bit for bit in range(10, 14))
 NO_SLOT = 2**31 - 1  # of a file that is not on the disk yet: see `deferred.py`
-USED, USED_BITS, ALL_UNFETCHED = 1, 0b11, (2**31 - 1) << 33  # of `used`: see native/files/data.h
-CREATED, LINKED, REMOVED, RENAMED, WROTE, APPENDED, RESIZED, TOUCHED, NOT_FOUND = range(9)
-TIMED, AFRESH, UNCHANGED = 0x100, 1 << 16, -(2**63)
+USED_BITS = native.USED | native.USED_SHARED_MAPPING
+ALL_UNFETCHED = (2**31 - 1) << native.UNFETCHED_END_AT  # of `used`: see native/files/data.h
 
-_LOG_AT: Final = 12288 + 8 * MAX_NODES  # the header, to a whole page
-_ENTRIES_AT: Final = _LOG_AT + LOG_BYTES
-_RECORD = struct.Struct("HHIQqqqQ")
-_SPINS, _NAME_BYTES, _SLOTS_PER_MARK, _DEFERRED_NAMES = 50, 256, 64, 1 << 21
+_LOG_AT: Final = native.FileTable.log.offset
+_ENTRIES_AT: Final = native.FileTable.entries.offset
+_ATTRIBUTES_END: Final = native.FileTable.attributes.offset + SLOTS * ctypes.sizeof(Attributes)
+_MORE_AT: Final = ctypes.sizeof(native.FileTable)
+_RECORD = packer(native.Record, "kind first_bytes second_bytes id a b time_ns slot")
+_SPINS = 50
 
 # kind, id, a, b, time_ns, slot, first string, second string
 Record = tuple[int, int, int, int, int, int, bytes, bytes]
@@ -42,15 +52,15 @@ Record = tuple[int, int, int, int, int, int, bytes, bytes]
 class Token(enum.IntEnum):
     """All nodes may hold SHARED at once, and create plain files. Any other change of names needs EXCLUSIVE."""
 
-    NONE = 0
-    SHARED = 1
-    EXCLUSIVE = 2
+    NONE = native.NO_TOKEN
+    SHARED = native.SHARED_TOKEN
+    EXCLUSIVE = native.EXCLUSIVE_TOKEN
 
 
 class Doorbell(enum.IntEnum):
-    OFF = 0
-    IF_URGENT = 1
-    ALWAYS = 2
+    OFF = native.DOORBELL_OFF
+    IF_URGENT = native.DOORBELL_IF_URGENT
+    ALWAYS = native.DOORBELL_ALWAYS
 
 
 @functools.cache
@@ -70,10 +80,8 @@ def hash_name(seed: int, name: bytes) -> int:
     return int(_library().hash_name(seed, name))
 
 
-class Lock(ctypes.Structure):
+class Lock(native.Lock):
     """`async with` takes it without blocking the event loop. It is not reentrant."""
-
-    _fields_ = (("owner", c_int32), ("wanted", c_int16), ("torn", c_int16))
 
     async def __aenter__(self) -> None:
         try_lock, address, thread = _library().file_table_try_lock, ctypes.byref(self), threading.get_native_id()
@@ -122,19 +130,7 @@ class NamesLock:
 class Entry(ctypes.Structure):
     """Only the proxy changes `flags`, `version` and `present`. The fields from `size` on are guarded by `lock`."""
 
-    _fields_ = (
-        *((name, c_uint64) for name in ("inode", "device", "id")),
-        ("lock", Lock),
-        ("flags", c_uint64),
-        ("version", c_int64),
-        ("present", c_uint64),
-        ("used", c_uint64),
-        *(
-            (name, c_int64)
-            for name in ("size", "mtime_ns", "safe_cut", "safe_from", "safe_to", "lock_turn", "lock_uses")
-        ),
-        ("unstamped", c_int64),
-    )
+    _fields_ = [(name, Lock if kind is native.Lock else kind) for name, kind, *_ in native.Entry._fields_]
 
     def note(self, status: os.stat_result) -> None:
         self.size, self.mtime_ns, self.unstamped = status.st_size, mtime_of(status), False
@@ -147,72 +143,10 @@ class Entry(ctypes.Structure):
         self.present = first << 32 | last if first < last else 0
 
 
-class Attributes(ctypes.Structure):
-    """What processes are shown of a file, in place of the disk's times and count of links."""
-
-    _fields_ = (
-        ("id", c_uint64),
-        *((name, c_int64) for name in ("noted_ns", "atime_ns", "mtime_ns", "ctime_ns", "btime_ns", "read_ns")),
-        ("nameless", c_uint8),
-        ("excused", c_uint8),
-        ("may_have_holes", c_uint8),
-        ("readers", c_int32),
-    )
-
-
-class WriteIntent(ctypes.Structure):
-    _fields_ = (("thread", c_int32), ("id", c_uint64), ("start", c_int64), ("end", c_int64), ("unused", c_uint8 * 32))
-
-
-class SoughtName(ctypes.Structure):
-    _fields_ = (("time_ns", ctypes.c_int64), ("name", ctypes.c_char * (SOUGHT_NAME_BYTES + 1)))
-
-
-class _Filter(ctypes.Structure):
-    _fields_ = (("flags", c_uint64), ("length", c_uint64), ("code", c_uint64 * 254))
-
-
-class _Header(ctypes.Structure):
-    _fields_ = (
-        ("names", Lock),
-        ("log_lock", Lock),
-        *((name, c_uint64) for name in ("log_head", "log_tail", "doorbell", "token", "token_uses")),
-        *((name, c_int64) for name in ("token_grants", "cut", "epoch")),
-        *((name, c_uint64) for name in ("next_id", "files", "probes", "alone", "unused", "unwatched")),
-        *((name, c_int64) for name in ("latest_ns", "applying_from", "small_bytes")),
-        *((name, c_uint64) for name in ("node", "changes", "batches_begun", "batches_applied")),
-        ("changes_applied", c_uint64 * MAX_NODES),
-        ("root", c_char * 4096),
-        ("not_data", ctypes.c_ubyte * 512),
-        ("filters", _Filter * 2),
-    )
-
-
-class _Trailer(ctypes.Structure):
-    _fields_ = (
-        *((name, c_uint64) for name in ("widenings", "early_bytes", "caught_up")),
-        *((name, c_uint64) for name in ("directory_moves", "has_raw_chdir", "has_outward_links")),
-        ("changeable", c_uint8 * 4048),
-        ("link_names", c_uint8 * (1 << 16)),
-        ("path_facts", c_uint64 * (1 << 15)),
-        ("write_intents", WriteIntent * 256),
-        ("naming_intent", c_uint8 * (_RECORD.size + 2 * _NAME_BYTES)),
-        ("sought", SoughtName * (1 << 12)),
-        *((name, c_uint64) for name in ("most_files", "more_probes")),
-        ("read_marks", c_uint8 * ((SLOTS + MORE_SLOTS) // _SLOTS_PER_MARK)),
-        *((name, c_uint8 * (SLOTS + MORE_SLOTS)) for name in ("used_marks", "mapped_marks")),
-        ("layings", c_int64),
-        ("deferred_names", ctypes.c_uint32 * _DEFERRED_NAMES),
-    )
-
-
 class _MoreFiles(ctypes.Structure):
-    _fields_ = (("entries", Entry * MORE_SLOTS), ("attributes", Attributes * MORE_SLOTS))
-
-
-_ATTRIBUTES_AT: Final = _ENTRIES_AT + SLOTS * ctypes.sizeof(Entry)
-_TRAILER_AT: Final = _ATTRIBUTES_AT + SLOTS * ctypes.sizeof(Attributes)
-_MORE_AT: Final = -(-(_TRAILER_AT + ctypes.sizeof(_Trailer)) // mmap.PAGESIZE) * mmap.PAGESIZE
+    _fields_ = [
+        (name, Entry * MORE_SLOTS if name == "entries" else kind) for name, kind, *_ in native.MoreFiles._fields_
+    ]
 
 
 class FileTable:
@@ -221,17 +155,18 @@ class FileTable:
         weakref.finalize(self, os.close, self._fd)
         os.ftruncate(self._fd, _MORE_AT + ctypes.sizeof(_MoreFiles))
         self._memory = mmap.mmap(self._fd, _MORE_AT)
-        self.header = _Header.from_buffer(self._memory)
-        self.names = NamesLock(self.header.names)
+        self.header = native.FileTable.from_buffer(self._memory)  # for all but the log and the files
+        self.names = NamesLock(Lock.from_buffer(self.header.names))
         self._entries = (Entry * SLOTS).from_buffer(self._memory, _ENTRIES_AT)
-        self._attributes = (Attributes * SLOTS).from_buffer(self._memory, _ATTRIBUTES_AT)
-        self.trailer = _Trailer.from_buffer(self._memory, _TRAILER_AT)
-        self.used_marks = self.trailer.used_marks
+        self._attributes = self.header.attributes
+        self.used_marks = self.header.used_marks
         self.address = ctypes.addressof(self.header)
         self._stamp = self.header.epoch = first_stamp(epoch)
-        self.trailer.directory_moves = self.trailer.caught_up = self._stamp
-        self.trailer.most_files = most_files
-        self.header.root, self.header.alone, self.header.next_id = bytes(root), alone, secrets.randbits(63)
+        self.header.directory_moves = self.header.caught_up = self._stamp
+        self.header.most_files = most_files
+        self.root = bytes(root)
+        self.header.root[: len(self.root)] = self.root
+        self.header.alone, self.header.next_id = alone, secrets.randbits(63)
         self.header.token = Token.EXCLUSIVE if alone else Token.SHARED
         self.header.token_grants, self.header.doorbell = self._stamp, Doorbell.ALWAYS
 
@@ -239,11 +174,11 @@ class FileTable:
         """For the processes that are started or restored from now on."""
         for place, (flags, code) in zip(self.header.filters, filters, strict=False):
             place.flags, place.length = flags, len(code) // 8
-            place.code[: place.length] = memoryview(code).cast("Q")
+            memoryview(place.code).cast("B")[: len(code)] = code
 
     def free_entries(self) -> None:
         """When the incarnation has ended. The mapping itself lasts until the garbage collector comes to it."""
-        punch_holes(self._fd, [(_ENTRIES_AT, _TRAILER_AT), (_MORE_AT, _MORE_AT + ctypes.sizeof(_MoreFiles))])
+        punch_holes(self._fd, [(_ENTRIES_AT, _ATTRIBUTES_END), (_MORE_AT, _MORE_AT + ctypes.sizeof(_MoreFiles))])
 
     def stamp(self) -> int:
         """A number that no process of the job has seen on this file table, or on one of an earlier epoch."""
@@ -252,7 +187,7 @@ class FileTable:
 
     def addresses(self, new_files: int = 1) -> tuple[int, int | None]:
         """Of the table's two parts, for a call into the C. The second is mapped once it may be needed."""
-        is_needed = self.trailer.more_probes or self.header.files + new_files > FIRST_FILES
+        is_needed = self.header.more_probes or self.header.files + new_files > FIRST_FILES
         return self.address, ctypes.addressof(self._more) if is_needed else None
 
     @functools.cached_property
@@ -295,18 +230,18 @@ class FileTable:
 
     def take_read(self) -> Iterator[list[int]]:
         """In groups, the files whose access times reads have moved since the last call, and some read before."""
-        marks = self.trailer.read_marks
+        marks = self.header.read_marks
         for group in itertools.compress(itertools.count(), bytes(marks)):
             marks[group] = 0
-            slots = range(group * _SLOTS_PER_MARK, (group + 1) * _SLOTS_PER_MARK)
+            slots = range(group * SLOTS_PER_MARK, (group + 1) * SLOTS_PER_MARK)
             read = (self.entry(slot) for slot in slots if self.attributes(slot).read_ns)
             yield [entry.id for entry in read if not entry.flags & OUTSIDE]
 
     def take_used(self) -> Iterator[int]:
         """The files that processes have used since their marks were cleared, and those that they have ever mapped."""
-        for marks in (_Trailer.used_marks, _Trailer.mapped_marks):
-            start = at = _TRAILER_AT + marks.offset
-            end = start + SLOTS + (MORE_SLOTS if self.trailer.more_probes else 0)
+        for marks in (native.FileTable.used_marks, native.FileTable.mapped_marks):
+            start = at = marks.offset
+            end = start + SLOTS + (MORE_SLOTS if self.header.more_probes else 0)
             while at := self._memory.find(b"\1", at, end) + 1:
                 self.used_marks[slot := at - 1 - start] = 0
                 if (entry := self.entry(slot)).inode and not entry.flags & OUTSIDE:
@@ -323,8 +258,8 @@ class FileTable:
     def set_changeable(self, directories: Iterable[bytes]) -> None:
         """Each ends in a slash. Processes remember nothing about paths there, or anywhere if the list does not fit."""
         text = b"\0".join(directories)
-        text = text if len(text) + 2 <= len(self.trailer.changeable) else b"/"
-        self.trailer.changeable[: len(text)] = text
+        text = text if len(text) + 2 <= len(self.header.changeable) else b"/"
+        self.header.changeable[: len(text)] = text
 
     @property
     def has_dead_writer(self) -> bool:
@@ -332,13 +267,13 @@ class FileTable:
 
     def intents_of_the_dead(self) -> list[WriteIntent]:
         is_dead = _library().file_table_is_dead
-        intents = ((intent, intent.thread) for intent in self.trailer.write_intents)
+        intents = ((intent, intent.thread) for intent in self.header.write_intents)
         return [intent for intent, thread in intents if thread and is_dead(thread) and intent.thread == thread]
 
     def naming_intent(self) -> Record:
-        kind, first_bytes, second_bytes, *numbers = _RECORD.unpack_from(noted := bytes(self.trailer.naming_intent))
-        file_id, a, b, time_ns, slot = numbers
-        first, second = noted[_RECORD.size :][:first_bytes], noted[_RECORD.size + _NAME_BYTES :][:second_bytes]
+        intent = native.NamingIntent.from_buffer_copy(self.header.naming_intent)
+        kind, first_bytes, second_bytes, file_id, a, b, time_ns, slot = _RECORD.unpack(intent.what)
+        first, second = bytes(intent.first)[:first_bytes], bytes(intent.second)[:second_bytes]
         return kind, file_id, a, b, time_ns, slot, first, second
 
     def count_change(self) -> None:

@@ -2,7 +2,7 @@
 
 from typing import TypeVar
 
-from towline.pilot.files.replica.file_table import MAX_NODES
+from towline.host.layouts.files import MAX_NODES
 from towline.pilot.files.replica.model import AtNode, Fresh, InChunk, Inode, Source
 from towline.pilot.files.replica.spans import Spans
 from towline.store.paged.records import NO_WRITER, Piece, Record

@@ -48,12 +48,12 @@ class Modes:
 
     @contextlib.contextmanager
     def _briefly(self, file_ids: list[int]) -> Iterator[None]:
-        self._file_table.trailer.widenings += 1
+        self._file_table.header.widenings += 1
         try:
             with self._widened(file_ids):
                 yield
         finally:
-            self._file_table.trailer.widenings += 1
+            self._file_table.header.widenings += 1
 
     @contextlib.contextmanager
     def _widened(self, file_ids: list[int]) -> Iterator[None]:

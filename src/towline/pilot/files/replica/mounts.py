@@ -12,6 +12,8 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
+from towline.host.layouts import files as native
+from towline.host.layouts import packer
 from towline.pilot.files.errors import CannotFollow
 from towline.store.paged.names import SHOWN_ROOT
 from towline.store.tree import MAX_PATH_BYTES, SubmitterPaths, follow_links, is_within, parents_of
@@ -20,15 +22,15 @@ from towline.store.tree import MAX_PATH_BYTES, SubmitterPaths, follow_links, is_
 SHOWN_SCRATCH = b"/proc/thread-self/fd/800/scratch"
 COPY = b"submitter"
 
-_HEADER, _ROW = struct.Struct("IIQ"), struct.Struct("HHIIII")  # native/files/mounts.h
-_MOST_BYTES = 1 << 26
+_HEADER = packer(native.MountsHeader, "count reverse_count inode_count")
+_ROW = packer(native.Mount, "kind is_fixed shown_at shown_bytes real_at real_bytes")
 
 
 class Kind(enum.IntEnum):
-    MOUNTED = 0  # this path, and all below it, lie at `real`
-    ON_THE_WAY = 1  # a directory above another row. `real` stands in for it on a node that lacks it
-    LINK_ON_THE_WAY = 2  # a link of the submitter's that leads to a mount. `real` is a copy of it
-    NODES_OWN = 3  # not mapped, though it lies in a mount
+    MOUNTED = native.MOUNTED  # this path, and all below it, lie at `real`
+    ON_THE_WAY = native.ON_THE_WAY  # a directory above another row. `real` stands in for it on a node that lacks it
+    LINK_ON_THE_WAY = native.LINK_ON_THE_WAY  # the submitter's link to a mount. `real` is a copy of it
+    NODES_OWN = native.NODES_OWN  # not mapped, though it lies in a mount
 
 
 @dataclass(frozen=True)
@@ -86,7 +88,7 @@ class Mounts:
             at = start + len(strings)
             table += _ROW.pack(row.kind, row.is_fixed, at, len(shown), at + len(shown) + 1, len(row.real))
             strings += shown + b"\0" + row.real + b"\0"
-        if len(table) + len(strings) > _MOST_BYTES:
+        if len(table) + len(strings) > native.MOUNTS_BYTES:
             raise CannotFollow(
                 f"the input directory has links to {len(self.paths.targets):,} files outside it, which is too many."
                 " Link to their directories instead."

@@ -1,10 +1,24 @@
 """Turns the records that this node's processes have logged into changes."""
 
-import struct
 import time
 from collections.abc import Container, Iterable, MutableMapping
 
-from towline.pilot.files.replica import file_table
+from towline.host.layouts import packer
+from towline.host.layouts.files import (
+    AFRESH,
+    APPENDED,
+    CREATED,
+    LINKED,
+    NOT_FOUND,
+    REMOVED,
+    RENAMED,
+    RESIZED,
+    TIMED,
+    TOUCHED,
+    UNCHANGED,
+    WROTE,
+    NewTimes,
+)
 from towline.pilot.files.replica.changes import (
     ContentChange,
     Created,
@@ -16,14 +30,14 @@ from towline.pilot.files.replica.changes import (
     Touched,
     Wrote,
 )
-from towline.pilot.files.replica.file_table import AFRESH, TIMED, UNCHANGED, Record
+from towline.pilot.files.replica.file_table import Record
 
-_NEW_TIMES = struct.Struct("qq")
+_NEW_TIMES = packer(NewTimes, "atime_ns mtime_ns")
 
 
 def modification_record(file_id: int, time_ns: int) -> Record:
     """As if a process had set the file's mtime to the present."""
-    return file_table.TOUCHED | TIMED, file_id, UNCHANGED, 0, time_ns, 0, b"", _NEW_TIMES.pack(UNCHANGED, time_ns)
+    return TOUCHED | TIMED, file_id, UNCHANGED, 0, time_ns, 0, b"", _NEW_TIMES.pack(UNCHANGED, time_ns)
 
 
 def changes_from(
@@ -42,9 +56,9 @@ def changes_from(
         kind = marked_kind & ~TIMED
         if kind == marked_kind:
             any_untimed = True
-            if kind in (file_table.LINKED, file_table.REMOVED, file_table.RENAMED):
+            if kind in (LINKED, REMOVED, RENAMED):
                 time_ns = time.time_ns()
-        if kind == file_table.WROTE or kind == file_table.APPENDED:
+        if kind in (WROTE, APPENDED):
             write = last_write.get(file_id)
             if write and file_id in mapped and (second or write.data or write is not changes[-1]):
                 write = None
@@ -52,20 +66,20 @@ def changes_from(
             if write and write.end == a and write.by_model == by_model:
                 write.end, write.time_ns = b, time_ns
                 write.data = write.data + second if write.data and second else b""
-                write.appended &= kind == file_table.APPENDED
+                write.appended &= kind == APPENDED
             else:
-                last_write[file_id] = Wrote(file_id, a, b, time_ns, second, kind == file_table.APPENDED, by_model)
+                last_write[file_id] = Wrote(file_id, a, b, time_ns, second, kind == APPENDED, by_model)
                 changes.append(last_write[file_id])
-        elif kind == file_table.CREATED:
+        elif kind == CREATED:
             slots[file_id] = slot
             changes.append(Created(file_id, a, first, b & ~AFRESH, time_ns, second, bool(b & AFRESH)))
-        elif kind == file_table.RENAMED:
+        elif kind == RENAMED:
             changes.append(Renamed(file_id, a, first, b, second, time_ns))
-        elif kind == file_table.LINKED or kind == file_table.REMOVED:
-            changes.append((Linked if kind == file_table.LINKED else Removed)(file_id, a, first, time_ns))
-        elif kind != file_table.NOT_FOUND:
+        elif kind in (LINKED, REMOVED):
+            changes.append((Linked if kind == LINKED else Removed)(file_id, a, first, time_ns))
+        elif kind != NOT_FOUND:
             last_write.pop(file_id, None)
-            if kind == file_table.RESIZED:
+            if kind == RESIZED:
                 changes.append(Resized(file_id, a, time_ns))
             elif kind == marked_kind:
                 changes.append(Touched(file_id, 0, a, None, time_ns))

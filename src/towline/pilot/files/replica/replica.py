@@ -13,6 +13,7 @@ from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 
+from towline.host.layouts.files import FOREIGN, MAPPED, NOT_FOUND, OUTSIDE, STALE, TIMED, Attributes
 from towline.pilot.access_times import is_unread, unread_ns
 from towline.pilot.files.errors import CannotFollow, Unseen
 from towline.pilot.files.replica.changes import (
@@ -31,19 +32,7 @@ from towline.pilot.files.replica.cleared import Cleared
 from towline.pilot.files.replica.deferred import Deferred, may_wait
 from towline.pilot.files.replica.disk import open_if_same, past_sockets, write_now
 from towline.pilot.files.replica.early_bytes import EarlyBytes
-from towline.pilot.files.replica.file_table import (
-    FOREIGN,
-    MAPPED,
-    NO_SLOT,
-    NOT_FOUND,
-    OUTSIDE,
-    STALE,
-    TIMED,
-    USED_BITS,
-    Attributes,
-    Entry,
-    FileTable,
-)
+from towline.pilot.files.replica.file_table import NO_SLOT, USED_BITS, Entry, FileTable
 from towline.pilot.files.replica.idle_files import UNASKED, IdleFiles
 from towline.pilot.files.replica.inode_records import InodeRecords
 from towline.pilot.files.replica.model import AtNode, Fresh, Inode, Model, unlinked_name
@@ -330,9 +319,9 @@ class Replica:
         elif isinstance(change, Renamed):
             new_path = model.path(change.new_parent, change.new_name)
             replaces_link = displaced is not None and stat.S_ISLNK(displaced.mode)
-            self.file_table.trailer.directory_moves += replaces_link  # as `on_rename` in native/files/names.c
+            self.file_table.header.directory_moves += replaces_link  # as `on_rename` in native/files/names.c
             past_sockets(lambda: os.rename(path, new_path, src_dir_fd=at, dst_dir_fd=at), at, new_path)
-            self.file_table.trailer.directory_moves += replaces_link or self.is_directory(change.id)
+            self.file_table.header.directory_moves += replaces_link or self.is_directory(change.id)
         else:
             past_sockets(lambda: os.rmdir(path, dir_fd=at), at, path)
         if displaced and is_directory:
@@ -526,7 +515,7 @@ class Replica:
         Where the disk had no content, it cannot show whether a write got that far. The write then never happened there.
         """
         entry, file_id, size, time_ns = self.entry(inode.id), inode.id, status.st_size, time.time_ns()
-        intents = [intent for intent in self.file_table.trailer.write_intents if intent.id == file_id]
+        intents = [intent for intent in self.file_table.header.write_intents if intent.id == file_id]
         overwritten = Spans[None]()
         for intent in intents:
             overwritten.set(intent.start, min(intent.end, size), None)

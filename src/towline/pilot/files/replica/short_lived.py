@@ -3,8 +3,9 @@
 import os
 import stat
 
+from towline.host.layouts.files import CREATED, LINKED, REMOVED, RENAMED, TIMED
 from towline.pilot.files.replica.disk import is_open_elsewhere
-from towline.pilot.files.replica.file_table import CREATED, LINKED, REMOVED, RENAMED, TIMED, FileTable, Record
+from towline.pilot.files.replica.file_table import FileTable, Record
 from towline.pilot.files.replica.model import unlinked_name
 from towline.pilot.files.replica.own_changes import modification_record
 

@@ -31,5 +31,6 @@ class Sought:
 
     def so_far(self) -> dict[bytes, int]:
         """As in `Tree.sought`. A look that comes after the cut does no harm."""
-        slots = self._file_table.trailer.sought
-        return newest_looks([self.earlier, {slot.name: slot.time_ns for slot in slots if slot.time_ns}])
+        slots = self._file_table.header.sought
+        looks = {bytes(slot.name).partition(b"\0")[0]: slot.time_ns for slot in slots if slot.time_ns}
+        return newest_looks([self.earlier, looks])

@@ -8,16 +8,17 @@ import ctypes
 import functools
 import itertools
 import os
-import struct
 
+from towline.host.layouts import files as native
+from towline.host.layouts import packer
 from towline.pilot.files.replica.changes import Change, Created, Wrote
 from towline.pilot.files.replica.disk import checked, library, past_sockets
-from towline.pilot.files.replica.empty_files import LAID
+from towline.pilot.files.replica.empty_files import LAID_FIELDS
 from towline.pilot.files.replica.model import AtNode
 from towline.pilot.files.replica.replica import Replica
 from towline.store.paged.names import UNLINKED
 
-_STAGED = struct.Struct(LAID.format + "Q")
+_STAGED = packer(native.Staged, "".join(f"laid.{name} " for name in LAID_FIELDS.split()) + "number")
 _DIRECTORIES = 4  # the kernel makes or removes one name at a time in each
 _FILES_PER_THREAD, _IN_THREADS_FROM_FILES = 64, 8
 

@@ -4,6 +4,7 @@ import contextlib
 import os
 import re
 
+from towline.host.layouts.files import MAPPED
 from towline.host.tasks import Tasks
 from towline.pilot.files.coherence.claims import Claims
 from towline.pilot.files.coherence.content import Content
@@ -12,7 +13,6 @@ from towline.pilot.files.coherence.exchange import Exchange
 from towline.pilot.files.cuts.frozen import Cuts
 from towline.pilot.files.errors import MadeWritable, Unseen
 from towline.pilot.files.replica.audit import check_file
-from towline.pilot.files.replica.file_table import MAPPED
 from towline.pilot.files.replica.processes import shared_mappings
 from towline.pilot.files.replica.replica import Replica
 from towline.pilot.files.requests.requests import Handlers, Kind, Request

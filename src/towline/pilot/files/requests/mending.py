@@ -9,8 +9,8 @@ import os
 import stat
 import time
 
+from towline.host.layouts.files import CREATED, LINKED, REMOVED, RENAMED, TOUCHED
 from towline.pilot.files.coherence.exchange import Exchange
-from towline.pilot.files.replica import file_table
 from towline.pilot.files.replica.audit import check_file
 from towline.pilot.files.replica.changes import Created, Linked, Removed, Renamed, Touched
 from towline.pilot.files.replica.model import unlinked_name
@@ -48,17 +48,17 @@ class Mending:
         self._replica.drain()
         kind, file_id, parent, b, _, _, name, new_name = self._table.naming_intent()
         inodes, now_ns = self._model.inodes, max(time.time_ns(), self._model.latest_ns + 1)
-        if kind == file_table.TOUCHED and file_id in inodes:
+        if kind == TOUCHED and file_id in inodes:
             self._finish_mode(file_id, now_ns)
-        elif name and parent in inodes and (kind != file_table.RENAMED or b in inodes):
-            with self._replica.modes.way_to(parent, *[b] * (kind == file_table.RENAMED)):
-                if kind == file_table.CREATED:
+        elif name and parent in inodes and (kind != RENAMED or b in inodes):
+            with self._replica.modes.way_to(parent, *[b] * (kind == RENAMED)):
+                if kind == CREATED:
                     self._finish_creating(Created(file_id, parent, name, 0, now_ns, is_afresh=bool(b)))
-                elif kind == file_table.LINKED and file_id in inodes and self._is_unlogged(parent, name):
+                elif kind == LINKED and file_id in inodes and self._is_unlogged(parent, name):
                     self._replica.take([Linked(file_id, parent, name, now_ns)], show=True)
-                elif kind == file_table.REMOVED:
+                elif kind == REMOVED:
                     self._finish_taking_away(Removed(file_id, parent, name, now_ns), file_id)
-                elif kind == file_table.RENAMED:
+                elif kind == RENAMED:
                     displaced = inodes[b].children.get(new_name)
                     self._finish_taking_away(Renamed(file_id, parent, name, b, new_name, now_ns), displaced)
         self._table.count_change()
@@ -88,7 +88,7 @@ class Mending:
 
     def _finish_taking_away(self, change: Removed | Renamed, displaced: int | None) -> None:
         replica = self._replica
-        self._table.trailer.directory_moves += 1
+        self._table.header.directory_moves += 1
         if self._model.inodes[change.parent].children.get(change.name) != change.id:
             return
         if self._on_disk(change.parent, change.name) is None:

@@ -4,18 +4,25 @@ import contextlib
 import errno
 import os
 
+from towline.host.layouts.files import (
+    FIRST_FILES,
+    OUTSIDE,
+    OUTSIDE_NAME,
+    OUTSIDE_NAMELESS,
+    OUTSIDE_PERHAPS,
+    RANK_GIVEN_NO_FILE,
+    UNREAD,
+    WRITABLE,
+)
 from towline.pilot.files.errors import Unseen
 from towline.pilot.files.outside.identities import Identities
 from towline.pilot.files.outside.outside import Outside, program_names
 from towline.pilot.files.outside.outside_inputs import OutsideInputs
-from towline.pilot.files.replica.file_table import FIRST_FILES, OUTSIDE, UNREAD, WRITABLE
 from towline.pilot.files.replica.replica import Replica
 from towline.pilot.files.requests.requests import ASK_AGAIN, Handlers, Kind, Request
 from towline.pilot.process.node_objects import SHARED_MEMORY_DIR, is_shared_memory
 
 _MOST_TO_REMEMBER = FIRST_FILES // 2
-_NO_FILE = 2  # RANK_GIVEN_NO_FILE in native/files/call.h
-_OUTSIDE_NAME, _OUTSIDE_PERHAPS, _OUTSIDE_NAMELESS = 1, 2, 3
 
 
 class OutsideRequests:
@@ -54,9 +61,9 @@ class OutsideRequests:
         return int(self._header.epoch)
 
     async def _write(self, request: Request) -> int:
-        if request.detail == _OUTSIDE_NAMELESS:
+        if request.detail == OUTSIDE_NAMELESS:
             return -self._outside.judge_nameless(request.real_path) or int(self._header.epoch)
-        is_name, certain = request.detail == _OUTSIDE_NAME, request.detail != _OUTSIDE_PERHAPS
+        is_name, certain = request.detail == OUTSIDE_NAME, request.detail != OUTSIDE_PERHAPS
         path = _path_of(request)
         file_table, root = self._replica.file_table, bytes(self._replica.root) + b"/"
         if path.startswith(root) and not is_name:
@@ -65,7 +72,7 @@ class OutsideRequests:
                 if status and self._replica.id_of(status) is None:
                     raise Unseen(path.removeprefix(root), "created")
             return ASK_AGAIN
-        rank, is_file = _rank_of(request), request.end != _NO_FILE
+        rank, is_file = _rank_of(request), request.end != RANK_GIVEN_NO_FILE
         if error := await self._outside.judge(path, certain=certain, rank=rank, is_file=is_file):
             return -error
         if is_name:
@@ -99,7 +106,7 @@ class OutsideRequests:
 
 def _path_of(request: Request) -> bytes:
     """A request about a name has the real path of its directory."""
-    if request.detail != _OUTSIDE_NAME:
+    if request.detail != OUTSIDE_NAME:
         return request.real_path
     return os.path.join(request.real_path, os.path.basename(request.given_path.rstrip(b"/")))
 

@@ -1,12 +1,11 @@
 """Takes the requests of the job's processes when the file table does not let them go on, and sends the answers.
 
-The request's layout mirrors `struct request` in native/files/call.h.
+A request is a `struct request` of native/files/call.h, the thread's id, and its paths.
 An answer is 0 for "ask again", minus an errno, or the stamp for which it holds. A process cannot be parked while it
 waits, so it is answered soon in any case, while the work goes on for its next request to join.
 """
 
 import asyncio
-import enum
 import errno
 import logging
 import os
@@ -18,6 +17,9 @@ from typing import NamedTuple
 
 import msgspec
 
+from towline.host.layouts import files as native
+from towline.host.layouts import packer
+from towline.host.layouts.files import Kind as Kind
 from towline.host.tasks import Tasks
 from towline.net.sockets import answer_datagram
 from towline.pilot.contracts import NodeContext
@@ -29,19 +31,12 @@ from towline.pilot.files.tracing.guard import Guard
 
 log = logging.getLogger(__name__)
 
-_REQUEST = struct.Struct("qQqqqq")
+_REQUEST = struct.Struct(packer(native.Request, "kind id from to detail").format + "q")
 _ANSWER = struct.Struct("q")
 _MAX_REQUEST_BYTES = 16 << 10
 _LONGEST_WAIT_S, _WARN_AFTER_S = 0.02, 30.0
 ASK_AGAIN = 0
 
-Kind = enum.IntEnum(
-    "Kind",
-    "RING DRAIN TOKEN RECALL FETCH PRESERVE LOCK UNUSED_CLOSED EXECUTE WRITE_OUTSIDE UNSEEN UNSUPPORTED"
-    " MAP KILLED READ_OUTSIDE STUCK UNWATCHED IDENTIFY LOCK_OUTSIDE NAMED_IN_MEMORY MEND COUNT_BLOCKS"
-    " MAKE_WRITABLE REMOVED_MUCH NO_ROOM REMOVE_ELSEWHERE UNUSED_FAILING WRITE_PROGRAM LAY_OUT",
-    start=0,
-)
 _UNSUPPORTED = (
     (
         errno.ENODEV,
@@ -150,6 +145,6 @@ class Requests:
     async def _refuse(self, request: Request) -> int:
         code, text = _UNSUPPORTED[request.detail]
         if code != errno.EPERM or _FALL_BACK_ON_PIPES.isdisjoint(program_names(request.thread)):
-            path, most_files = self._replica.model.path(request.file_id), self._replica.file_table.trailer.most_files
+            path, most_files = self._replica.model.path(request.file_id), self._replica.file_table.header.most_files
             self._context.fail(text.format(readable(path), most_files))
         return -code

@@ -8,9 +8,9 @@ import enum
 import errno
 from collections import Counter
 
+from towline.host.layouts.files import MAY_RUN
 from towline.pilot.files.coherence.exchange import Exchange
 from towline.pilot.files.replica.changes import ProgramNews
-from towline.pilot.files.replica.file_table import MAY_RUN
 from towline.pilot.files.replica.processes import processes_in, runs_code_of
 from towline.pilot.files.replica.replica import Replica
 from towline.pilot.files.requests.requests import Handlers, Kind, Request

@@ -16,18 +16,17 @@ import struct
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Sequence
 
+from towline.host.layouts.files import FILTER_STEPS, GUARDED
 from towline.host.raw_calls import MARK as MARK
 from towline.pilot.process.pids import NOBODY
 from towline.pilot.system_calls import FIRST_X32_CALL, absent_ranges
-
-_GUARDED = 800  # in native/files/guard.c
 
 _LOAD, _IF_EQUAL, _IF_AT_LEAST, _IF_ANY_BIT, _RETURN, _JUMP = 0x20, 0x15, 0x35, 0x45, 0x06, 0x05
 _AND, _SHIFT_LEFT, _OR_X, _TO_X, _NEGATE = 0x54, 0x64, 0x4C, 0x07, 0x84
 _ALLOW, _KILL, _NOTIFY, _ERROR = 0x7FFF0000, 0x80000000, 0x7FC00000, 0x50000
 _NUMBER_AT, _ARCHITECTURE_AT, _ADDRESS_AT, _ADDRESS_HIGH_AT, _ARGUMENTS_AT = 0, 4, 8, 12, 16
 _NUMBER_BITS = 16
-_MOST_STEPS, _MOST_CALL_SITES, _MOST_ID_RANGES = 254, 100, 3  # for which the file table has room
+_MOST_CALL_SITES, _MOST_ID_RANGES = 100, 3  # for which the file table has room
 _X86_64 = 0xC000003E
 # SPEC_ALLOW: or kernels before 5.16 would turn on a mitigation that slows all computing.
 _ALL_THREADS, _SPEC_ALLOW, _NEW_LISTENER, _THREAD_ERRORS = 1, 4, 8, 16
@@ -115,7 +114,7 @@ def filters(
     if watches_account:
         aimed = [*_by_number(dict.fromkeys(ASKS_FOR_ACCOUNT, _unless_marked(_NOTIFY))), *aimed]
     calls = {*Call, *(NEED_NAMES if defers_files else ())}
-    room = _MOST_STEPS - len(_program(calls, _NOTIFY, [], aimed)) // _STEP.size
+    room = FILTER_STEPS - len(_program(calls, _NOTIFY, [], aimed)) // _STEP.size
     notifying = _program(calls, _NOTIFY, loaders and loaders[:room], aimed)
     return [(flags | _NEW_LISTENER | _THREAD_ERRORS, notifying), killing]
 
@@ -225,7 +224,7 @@ def _program(calls: Collection[int], action: int, passing: Sequence[CallSite] | 
             if_writing = [_argument(PATH_CALLS[call][1] + 1), (_IF_ANY_BIT, 0, len(unless_marked), WRITING)]
             cases[call] = [*if_writing, *unless_marked, (_LOAD, 0, 0, _NUMBER_AT)]
         last_cases = dict.fromkeys(PATH_CALLS, looks)
-    cases[_TUXCALL] = [_end(_ERROR | _GUARDED)]
+    cases[_TUXCALL] = [_end(_ERROR | GUARDED)]
     steps = [(_LOAD, 0, 0, _ARCHITECTURE_AT), (_IF_EQUAL, 1, 0, _X86_64), _end(_KILL)]
     steps += [(_LOAD, 0, 0, _NUMBER_AT), (_IF_AT_LEAST, 0, 1, FIRST_X32_CALL), _end(_KILL)]
     steps += [*_by_number(cases), *aimed, *_by_number(last_cases)]

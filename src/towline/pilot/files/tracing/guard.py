@@ -109,7 +109,7 @@ class Guard:
     ) -> None:
         error = errno.EIO
         if number in CHANGES_DIRECTORY:
-            self._replica.file_table.trailer.has_raw_chdir = True
+            self._replica.file_table.header.has_raw_chdir = True
         try:
             if number in ID_ARGUMENTS:
                 await self._tracer.aim(thread, address, number, arguments)
