@@ -15,6 +15,7 @@ from tests.simulation.program import (
     arguments,
     mix,
 )
+from towline.host.layouts import image
 from towline.pilot.page import NodePage
 from towline.protocol.orders import Launch
 
@@ -28,7 +29,7 @@ _RESEND_S = 0.5
 
 class Page(NodePage):
     def __init__(self, run_dir: Path, level: int) -> None:
-        self._words = memoryview(bytearray(64)).cast("q")
+        self._page = image.NodePage()
         self.until_s = 0.0
         self.on_change: Callable[[], None] = lambda: None
 
