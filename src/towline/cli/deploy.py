@@ -13,7 +13,7 @@ import click.shell_completion
 from towline import deploy
 from towline.cli.common import connect, note, site_names
 from towline.client.session import default_home
-from towline.deploy import keep_revoking
+from towline.deploy import chains, keep_revoking
 from towline.deploy.description import shared_paths
 from towline.deploy.holders import revoked_among
 from towline.deploy.leftovers import settle_pilots, vacate_local_pilots
@@ -138,10 +138,20 @@ def revoke(name: str | None) -> None:
 @click.option("--site", "sites", multiple=True, metavar="NAME", help="Only this site's. Repeatable.")
 @click.option("--foreground", is_flag=True, help="Do not return, as for a service manager.")
 @click.option("--resume", is_flag=True, help="Also after `down --stay`.")
-def up(sites: tuple[str, ...], foreground: bool, resume: bool) -> None:
-    """Start the daemons whose addresses are on this host. Does nothing if they run."""
+@click.option(
+    "--node-is-off",
+    "nodes_off",
+    multiple=True,
+    metavar="NODE",
+    help="Vouch that this node, on which the daemons ran as a batch job, has crashed or is switched off.",
+)
+def up(sites: tuple[str, ...], foreground: bool, resume: bool, nodes_off: tuple[str, ...]) -> None:
+    """Start the daemons whose addresses are on this host, or their batch jobs. Does nothing if they run."""
     home = Home(default_home())
     chosen = deploy.services_here(home, sites)
+    in_batch = [each for each in chosen if home.deployment.sites[each.site].daemons == "batch"]
+    if foreground and in_batch:
+        raise Refusal(f"the daemons of {in_batch[0].site} run in batch jobs, so leave out --foreground")
     marker = supervisor.stay_down_marker(home)
     if resume and marker.exists():
         marker.unlink()
@@ -150,6 +160,10 @@ def up(sites: tuple[str, ...], foreground: bool, resume: bool) -> None:
         note("waiting for `towline up --resume`")
         while marker.exists():
             time.sleep(_LOOK_EVERY_S)
+    for text in chains.start_chains(home, chosen, nodes_off):
+        note(text)
+    if not (chosen := [each for each in chosen if each not in in_batch]):
+        return None
     if supervisor.running_pid(home):
         return note("the daemons already run. After an edit, restart them: towline down, then towline up")
     supervisor.refuse_second_host(home)
@@ -169,7 +183,7 @@ def up(sites: tuple[str, ...], foreground: bool, resume: bool) -> None:
 @click.command()
 @click.option("--stay", is_flag=True, help="Until `up --resume`, even if cron or systemd runs `up`. For a backup.")
 def down(stay: bool) -> None:
-    """Stop this host's daemons. Jobs are kept, and go on after `up`."""
+    """Stop this host's daemons, or their batch jobs. Jobs are kept, and go on after `up`."""
     home = supervisor.as_started(Home(default_home()))
     if stay:
         home.make_private("run")
@@ -178,16 +192,18 @@ def down(stay: bool) -> None:
         _ = home.file.exists() and home.deployment
     except Refusal as refusal:  # a half-made edit must not keep the daemons running
         note(f"{refusal}\nWithout that file, jobs on this host's `local` pilots cannot be checkpointed first")
-        return note("the daemons have stopped" if supervisor.stop(home) else _NONE_RUN)
+        was_running = supervisor.stop(home)
+        return note("the daemons have stopped" if chains.stop_chains(home) or was_running else _NONE_RUN)
     if home.file.exists() and not supervisor.running_pid(home):
         supervisor.refuse_second_host(home)
     waiting = "waiting until the work that jobs have on this host is saved. Ctrl-C leaves the daemons running"
     with starts_forbidden(home):  # or a job that has been saved would start again, only to be killed
-        for warning in vacate_local_pilots(home, lambda: note(waiting)) if supervisor.running_pid(home) else ():
+        do_run = supervisor.running_pid(home) or chains.started_chains(home)
+        for warning in vacate_local_pilots(home, lambda: note(waiting)) if do_run else ():
             note(warning)
         was_running = supervisor.stop(home)
     left = settle_pilots(home, were_vacated=was_running)
-    note("the daemons have stopped" if was_running else _NONE_RUN)
+    note("the daemons have stopped" if chains.stop_chains(home) or was_running else _NONE_RUN)
     for text in left:
         note(text)
 

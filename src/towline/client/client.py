@@ -22,6 +22,7 @@ from towline.client.members import Member, expand
 from towline.client.names import all_jobs, find_ids, find_jobs, listed, read_words
 from towline.client.output import Line, Restart
 from towline.client.session import Session, default_home, find_person
+from towline.client.troubles import troubles
 from towline.host.home import Home
 from towline.host.tasks import batches
 from towline.protocol import api
@@ -445,7 +446,11 @@ class Client:
         return self._call(api.GetAccounts(since_day=since_day), list[api.SlotHours])
 
     def sites(self) -> list[api.SiteStatus]:
-        return self._call(api.GetSites(), list[api.SiteStatus])
+        sites = self._call(api.GetSites(), list[api.SiteStatus])
+        causes = self._run(troubles(self._session.network))
+        for site in sites:
+            site.problem = "; ".join(filter(None, (causes.get(site.name), site.problem))) or None
+        return sites
 
     def pilots(self, *, include_ended: bool = False) -> list[api.PilotStatus]:
         return self._call(api.GetPilots(include_ended=include_ended), list[api.PilotStatus])

@@ -5,6 +5,7 @@ import socket
 import time
 from collections.abc import Callable, Sequence
 
+from towline.deploy.chains import is_at_site
 from towline.host import supervisor
 from towline.host.clock import now_s
 from towline.host.home import Home
@@ -22,7 +23,7 @@ def services_here(home: Home, sites: Sequence[str]) -> list[Service]:
     wanted = [service for service in held if not sites or service.site in sites]
     if not wanted:
         raise Refusal(f"{home.path} holds no credential for these daemons: write a site's home with `towline export`")
-    if not (here := [service for service in wanted if sockets.is_local(service.address)]):
+    if not (here := [each for each in wanted if is_at_site(home, each.site) or sockets.is_local(each.address)]):
         addresses = ", ".join(sorted({service.address.rpartition(":")[0] for service in wanted}))
         raise Refusal(f"this host is {socket.gethostname()}, but the daemons are to listen on {addresses}")
     return here

@@ -8,6 +8,7 @@ from towline.doctor.datasets import check_datasets
 from towline.doctor.finding import Finding
 from towline.doctor.host import check_host
 from towline.doctor.routes import check_routes
+from towline.doctor.strict_sites import check_strict_sites
 from towline.doctor.survival import check_hosts, check_sites
 from towline.doctor.trial import run_trials
 from towline.host.home import Home
@@ -32,6 +33,7 @@ def examine(
     failing = set()
     steps: list[Callable[[], Iterable[Finding]]] = [
         lambda: of_host or check_host(home, sites),
+        lambda: asyncio.run(check_strict_sites(home, identity, sites)),
         lambda: asyncio.run(check_routes(home, identity, sites)),
     ]
     for find in steps:

@@ -37,8 +37,8 @@ def check_host(home: Home, sites: Sequence[str]) -> Iterator[Finding]:
     for name in sites:
         yield from _check_settings(name, home.deployment.sites[name])
     here = [service for service in services(home.deployment) if service.site in sites and is_here(home, service)]
-    if here:
-        yield from _check_process_limits(here[0].site)
+    if on_login := [each for each in here if home.deployment.sites[each.site].daemons == "login"]:
+        yield from _check_process_limits(on_login[0].site)
     for service in here:
         site = home.deployment.sites[service.site]
         if service.kind == "store":
@@ -74,7 +74,7 @@ def _check_process_limits(site: str) -> Iterator[Finding]:
     """The daemons inherit the limits of the shell that starts them, which is taken to be like this one."""
     for kind, least, option, effect in _LEAST_LIMITS:
         if (limit := resource.getrlimit(kind)[0]) != resource.RLIM_INFINITY and limit < least:
-            remedy = "raise that limit before `towline up`, or run the daemons as a batch job (docs/deployment.md)"
+            remedy = 'raise that limit before `towline up`, or set `daemons = "batch"` (docs/strict-centres.md)'
             yield Finding(site, "this host", "warn", f"under its `ulimit {option}`, {effect}", remedy)
 
 

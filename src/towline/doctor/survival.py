@@ -28,7 +28,7 @@ def check_sites(deployment: Deployment) -> Iterator[Finding]:
 
 def check_hosts(deployment: Deployment, name: str) -> Iterator[Finding]:
     site = deployment.sites[name]
-    if not site.provider or deployment.is_one_machine:
+    if not site.provider or site.daemons == "batch" or deployment.is_one_machine:
         return
     addresses = {"agent": [each.address for each in site.agents], "gateway": [each.address for each in site.gateways]}
     hosts = {kind: {_host(address) for address in some} for kind, some in addresses.items()}

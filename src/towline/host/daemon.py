@@ -64,13 +64,26 @@ def _exit_on_failures(loop: asyncio.AbstractEventLoop) -> None:
     loop.set_exception_handler(in_loop)
 
 
+def _await_turn(home: Home, site: str, addresses: list[str] | None) -> None:
+    """In a batch job, stdin is a socket to the job's keeper, which hears that the daemon is ready and lets it begin."""
+    config = home.deployment.sites.get(site)
+    if addresses:
+        home.listen_instead[addresses[0]] = addresses[1]
+        if not (os.write(0, b".") and os.read(0, 1)):
+            raise Refusal("its batch job has ended")
+    elif config and config.daemons == "batch":
+        raise Refusal(f"the daemons of {site} are to run in batch jobs: run `towline down`, and then `towline up`")
+
+
 def run_daemon(serve: Callable[[Home, str, int], Coroutine[None, None, None]]) -> None:
     """Runs `serve(home, site, index)` until SIGTERM cancels it. `index` counts in the deployment's list of its kind."""
     parser = argparse.ArgumentParser()
     parser.add_argument("--home", type=Path, required=True)
     parser.add_argument("--site", required=True)
     parser.add_argument("--index", type=int, default=0)
+    parser.add_argument("--in-batch-job", nargs=2, metavar=("ADDRESS", "INSTEAD"))
     args = parser.parse_args()
+    home = Home(args.home)
     log_to_stderr()
     raise_file_limit()
     fit_address_space_limit()
@@ -78,13 +91,14 @@ def run_daemon(serve: Callable[[Home, str, int], Coroutine[None, None, None]]) -
     async def main() -> None:
         _exit_on_failures(loop := asyncio.get_running_loop())
         loop.set_default_executor(ThreadPool())
-        task = asyncio.create_task(serve(Home(args.home), args.site, args.index))
+        task = asyncio.create_task(serve(home, args.site, args.index))
         for signum in (signal.SIGTERM, signal.SIGINT):
             loop.add_signal_handler(signum, task.cancel)
         with contextlib.suppress(asyncio.CancelledError):
             await task
 
     try:
+        _await_turn(home, args.site, args.in_batch_job)
         uvloop.run(main())
     except Refusal as refusal:
         sys.exit(f"towline: {refusal}")

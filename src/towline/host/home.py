@@ -20,6 +20,7 @@ class Home:
         self.file = self.path / "deployment.toml"
         self.credentials = self.path / "credentials"
         self.authority = self.credentials / "authority.crt"
+        self.listen_instead: dict[str, str] = {}  # for a daemon in a batch job: what to bind for its own address
 
     @cached_property
     def deployment(self) -> Deployment:

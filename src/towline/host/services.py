@@ -43,14 +43,22 @@ class Service:
         return [sys.executable, "-m", _MODULES[self.kind], *options]
 
     def start(
-        self, home: Home, prefix: Sequence[str] = (), prepare: Callable[[], object] | None = None
+        self,
+        home: Home,
+        prefix: Sequence[str] = (),
+        prepare: Callable[[], object] | None = None,
+        *,
+        options: Sequence[str] = (),
+        stdin: int = subprocess.DEVNULL,
+        inherited: Sequence[int] = (),
     ) -> subprocess.Popen[bytes]:
         """In a session of its own. `prepare` runs in the new process first."""
         home.make_private("logs")
         with open(self.log(home), "ab") as log:
             return subprocess.Popen(
-                [*prefix, *self.command(home)],
-                stdin=subprocess.DEVNULL,
+                [*prefix, *self.command(home), *options],
+                stdin=stdin,
+                pass_fds=inherited,
                 stdout=log,
                 stderr=log,
                 cwd=home.path,

@@ -18,7 +18,7 @@ from typing import IO
 from towline.protocol.base import Refusal
 
 _SSH_FAILED, _NOT_FOUND = 255, 127
-_BEGUN = "towline-has-logged-in"  # printed after whatever the account's start-up files print
+BEGUN = "towline-has-logged-in"  # printed after whatever the account's start-up files print
 _ALWAYS = [
     *("-T", "-a", "-x", "-oRemoteCommand=none", "-oConnectTimeout=30"),
     *("-oServerAliveInterval=15", "-oServerAliveCountMax=4"),
@@ -73,7 +73,7 @@ class Ssh:
         return ["env", "SSH_ASKPASS_REQUIRE=never", *self._command(unattended, remote)]
 
     def _command(self, options: Sequence[str], remote: Sequence[str]) -> list[str]:
-        line = [f"echo {_BEGUN}; exec {' '.join(map(quote, remote))}"] if remote else []
+        line = [f"echo {BEGUN}; exec {' '.join(map(quote, remote))}"] if remote else []
         return [self.program, *options, *self.options, *_ALWAYS, "--", self.destination, *line]
 
     def run(self, remote: Sequence[str], stdin: bytes | IO[bytes] = b"", timeout_s: float | None = None) -> bytes:
@@ -89,7 +89,7 @@ class Ssh:
             )
         except subprocess.TimeoutExpired:
             raise SshError(f"`{self}` gave no answer in {timeout_s:g} s", "ssh_failed") from None
-        _, begun, output = done.stdout.partition(f"{_BEGUN}\n".encode())
+        _, begun, output = done.stdout.partition(f"{BEGUN}\n".encode())
         said = done.stderr.decode(errors="replace")
         if not begun and done.returncode == _NOT_FOUND:
             raise SshError(f"cannot run `{self}`: {_end_of(said)}", "ssh_failed")
@@ -127,7 +127,7 @@ class Ssh:
                 subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=said) as master,
             ):
                 try:
-                    if not any(_BEGUN.encode() in line for line in master.stdout or ()):
+                    if not any(BEGUN.encode() in line for line in master.stdout or ()):
                         said.seek(0)
                         raise self.explain(said.read())
                     yield shared

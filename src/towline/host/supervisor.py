@@ -27,8 +27,8 @@ from towline.protocol.base import Refusal
 from towline.protocol.deployment import Deployment
 
 _PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
-_RESTART_AFTER_S = 2.0
-_GRACE_S = 5.0
+RESTART_AFTER_S = 2.0
+GRACE_S = 5.0
 
 
 def _pid_file(home: Home) -> Path:
@@ -66,6 +66,11 @@ def stay_down_marker(home: Home) -> Path:
     return home.path / "run" / f"stay-down-{socket.gethostname()}"
 
 
+def refuse_if_staying_down(home: Home) -> None:
+    if stay_down_marker(home).exists():
+        raise Refusal("the daemons were stopped with `towline down --stay`: start them with `towline up --resume`")
+
+
 def running_pid(home: Home) -> int | None:
     return _holder_of(_pid_file(home))
 
@@ -101,8 +106,7 @@ def start(
 
     `pilot` is a command to start once beside the daemons. Its agent finds it, so a job need not wait for one.
     """
-    if stay_down_marker(home).exists():
-        raise Refusal("the daemons were stopped with `towline down --stay`: start them with `towline up --resume`")
+    refuse_if_staying_down(home)
     options = ["--temporary"] * temporary + (["--pilot", *pilot] if pilot else [])
     with open(log_file(home), "ab") as log:
         return subprocess.Popen(
@@ -120,7 +124,7 @@ def stop(home: Home) -> bool:
     if (pid := running_pid(home)) is None:
         return False
     os.kill(pid, signal.SIGINT)
-    deadline_s = now_s() + 4 * _GRACE_S
+    deadline_s = now_s() + 4 * GRACE_S
     while running_pid(home) == pid:
         if now_s() > deadline_s:
             raise Refusal(f"the supervisor (process {pid}) does not stop")
@@ -141,21 +145,21 @@ def _supervise(home: Home, chosen: Sequence[Service], temporary: bool) -> None:
     while True:
         for service in [service for service, at_s in due_s.items() if at_s <= now_s()]:
             try:
-                handles[service] = service.start(home, prepare=_end_with_parent)
+                handles[service] = service.start(home, prepare=end_with_parent)
             except (OSError, subprocess.SubprocessError) as error:
                 _say(f"{end_notice(service)} 1, since it could not be started: {error}")
-                due_s[service] = now_s() + _RESTART_AFTER_S
+                due_s[service] = now_s() + RESTART_AFTER_S
             else:
                 del due_s[service]
                 running[handles[service].pid] = service
-        ready = select.select([heard, 0] if temporary else [heard], [], [], _RESTART_AFTER_S / 4 if due_s else None)[0]
+        ready = select.select([heard, 0] if temporary else [heard], [], [], RESTART_AFTER_S / 4 if due_s else None)[0]
         if 0 in ready or (ready and set(os.read(heard, 4096)) - passing):
             break
         for pid, status in _reap():
             if service_ended := running.pop(pid, None):
                 handles[service_ended].returncode = status
                 _say(f"{end_notice(service_ended)} {status}")
-                due_s[service_ended] = now_s() + _RESTART_AFTER_S
+                due_s[service_ended] = now_s() + RESTART_AFTER_S
     _end_descendants(set(running))
 
 
@@ -165,7 +169,7 @@ def _say(text: str) -> None:
         os.write(sys.stdout.fileno(), f"{time.ctime()}: {text}\n".encode(errors="replace"))
 
 
-def _end_with_parent() -> None:
+def end_with_parent() -> None:
     """Has the kernel kill a daemon when its supervisor dies.
 
     Otherwise the daemon would keep its port, so `up` would fail, and `down` could not stop it.
@@ -186,7 +190,7 @@ def _end_descendants(daemons: set[int]) -> None:
 
     The local provider's pilots become our children when their agent ends, and take SIGTERM as a mere warning.
     """
-    deadline_s, asked = now_s() + _GRACE_S, set[int]()
+    deadline_s, asked = now_s() + GRACE_S, set[int]()
     while children := set(map(int, Path(f"/proc/self/task/{os.getpid()}/children").read_text().split())):
         for pid in children:
             if now_s() > deadline_s:

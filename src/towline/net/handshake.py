@@ -184,7 +184,7 @@ class Callee:
     """An end that has shown who it is, and that it is awake, but has not yet been asked for anything."""
 
     def __init__(self, tls: _Tls, peer: Identity) -> None:
-        self._tls, self._peer = tls, peer
+        self._tls, self.peer = tls, peer
 
     async def ask(self, request: Request) -> Link:
         with closed_on_error(self._tls.sock) as sock:
@@ -192,7 +192,7 @@ class Callee:
             tls = self._tls
             await tls.write(Greeting(WIRE_VERSION, key, request, tls.revocations.number))
             if (answer := await tls.read(Answer)).version != WIRE_VERSION:
-                raise _other_release(tls.identity, self._peer, answer.version)
+                raise _other_release(tls.identity, self.peer, answer.version)
             if answer.revocations is not None:
                 if answer.revocations:
                     tls.learn(answer.revocations)
@@ -203,7 +203,7 @@ class Callee:
                 raise Revoked(answer.refusal)
             if answer.refusal is not None:
                 raise (Unreachable if answer.final else ConnectionError)(answer.refusal)
-            return Link(sock, self._peer, key, answer.key)
+            return Link(sock, self.peer, key, answer.key)
 
     def close(self) -> None:
         self._tls.sock.close()

@@ -15,11 +15,13 @@ from collections.abc import Callable, Sequence
 from typing import TypeVar
 
 from towline.host.home import Home
+from towline.host.turns import Turns
 from towline.net import handshake, sockets, watchdog
 from towline.net.handshake import Callee, Credential, Request
 from towline.net.hops import Hops
 from towline.net.link import Link
 from towline.net.listener import Listener
+from towline.net.published import Published
 from towline.protocol.base import Endpoint, Refusal
 from towline.protocol.deployment import GatewayConfig
 from towline.protocol.identity import Identity, Role
@@ -54,6 +56,12 @@ class Network:
         self._turns = itertools.count(secrets.randbelow(1024))
         self._gateways = Hops(self.call if identity.is_person else self.call_gateway)  # a laptop's network may hiccup
         self._turnstiles: weakref.WeakValueDictionary[Endpoint, asyncio.Semaphore] = weakref.WeakValueDictionary()
+        in_batch = [Turns(home, name) for name, site in self.deployment.sites.items() if site.daemons == "batch"]
+        self._published = {  # a person who uses such a site's own home finds its daemons too
+            turns.site: Published(turns)
+            for turns in in_batch
+            if turns.site == identity.site or (identity.is_person and turns.folder.exists())
+        }
 
     @property
     def authority_mark(self) -> str:
@@ -90,13 +98,23 @@ class Network:
         return link
 
     async def call(self, address: str) -> Callee:
-        sock = await sockets.connect(address, self.home.path, bursts=self.identity.role == "gateway")
-        return await handshake.call(sock, self.credential)
+        return await self._call(address, is_watched=False)
 
     async def call_gateway(self, address: str) -> Callee:
         """The connection ends within two seconds if that host vanishes."""
-        watchdog.watch(address, sock := await sockets.connect(address, self.home.path, bursts=True))
-        return await handshake.call(sock, self.credential)
+        return await self._call(address, is_watched=True)
+
+    async def _call(self, name: str, *, is_watched: bool) -> Callee:
+        published = next((each for each in self._published.values() if name in each.daemons), None)
+        address = await published.look_up(name) if published else name
+        sock = await sockets.connect(address, self.home.path, bursts=is_watched or self.identity.role == "gateway")
+        if is_watched:
+            watchdog.watch(address, sock)
+        callee = await handshake.call(sock, self.credential)
+        if published and callee.peer != published.daemons[name].identity:  # an ended job's port has been used again
+            callee.close()
+            raise ConnectionError(f"{published.daemons[name].name} is no longer at {address}")
+        return callee
 
     async def open(self, address: str, request: Request) -> Link:
         """One hop: a direct connection and its handshake."""
@@ -122,6 +140,7 @@ class Network:
         return Listener(self.bind(address), address, serve)
 
     def bind(self, address: str) -> socket.socket:
+        address = self.home.listen_instead.get(address, address)
         try:
             return sockets.bind(address, self.home.path)
         except OSError as error:
@@ -142,4 +161,5 @@ class Network:
             return []
         nearest_first = sorted(sites, key=lambda name: name != site)
         gateways = [gateway for name in nearest_first for gateway in rotated(sites[name].gateways, via)]
-        return [entry for gateway in gateways if (entry := gateway.entry or gateway.public)]
+        beside = [gateway.address for name in self._published for gateway in rotated(sites[name].gateways, via)]
+        return beside + [entry for gateway in gateways if (entry := gateway.entry or gateway.public)]

@@ -13,7 +13,7 @@ import msgspec
 from towline.protocol.base import Endpoint
 from towline.protocol.intervals import Intervals
 from towline.protocol.networks import check_setting
-from towline.protocol.providers import ProviderConfig
+from towline.protocol.providers import PbsConfig, ProviderConfig, SlurmConfig
 
 DEPLOYMENT_VERSION = 1
 EMBEDDED = "embedded"  # the name of a deployment that was made because there was none
@@ -122,6 +122,13 @@ class SiteConfig(Config):
         if self.wall_limit_s == math.inf:
             self.wall_limit_s = None
         check_setting(self.network)
+        for gateway in self.gateways if self.is_strict else ():  # nothing outside can dial them
+            gateway.public = gateway.listen = None
+            gateway.entry = None if self.daemons == "batch" else gateway.entry
+
+    @property
+    def is_strict(self) -> bool:
+        return bool(self.via) or self.daemons == "batch"
 
     def wind_up_s(self, timing: Timing) -> float:
         """How long before its budget ends the site is closed, beside the time that it takes to write its jobs."""
@@ -171,8 +178,32 @@ class Deployment(Config):
                 yield f"the site {name} has a provider, so it needs an agent"
             if len(self.sites) > 1 and site.provider and len(self.storage_sites) < 2:
                 yield "a deployment of several sites keeps its data at two, so at least two need a store"
+            if site.is_strict:
+                yield from (f"the site {name}: {problem}" for problem in self._problems_of_strict_site(name, site))
         for name, paths in self.datasets.items():
             yield from (f"[datasets.{name[:80]}]: {problem}" for problem in self._problems_of_dataset(name, paths))
+
+    def _problems_of_strict_site(self, name: str, site: SiteConfig) -> Iterator[str]:
+        setting = "`via`" if site.via else '`daemons = "batch"`'
+        coordinators = [each for each in self.coordinators if each.site == name]
+        addresses = [each.address for some in (coordinators, site.agents, site.gateways, site.stores) for each in some]
+        if not site.gateways or any(each.address.startswith("unix:") for each in site.gateways):
+            yield f"with {setting}, it needs gateways whose addresses are host:port"
+        if coordinators and len(self.coordinators) > 1:
+            yield f"with {setting}, it cannot have one of several coordinators, which need fixed, open ports"
+        if site.via and not self.ssh_site:
+            yield '`via` needs another site to run ssh, with gateways and without `via` or `daemons = "batch"`'
+        if site.daemons != "batch":
+            return
+        if not isinstance(site.provider, SlurmConfig | PbsConfig):
+            yield '`daemons = "batch"` needs a provider of the kind slurm or pbs'
+        if len(set(addresses)) < len(addresses) or any(each.startswith("unix:") for each in addresses):
+            yield "each daemon needs a host:port of its own on the login node, which is its name in a batch job"
+        if any(each.web for each in coordinators):
+            yield "its coordinator has no fixed host, so take out its `web`. `towline web` still shows the page"
+        is_open = any(gateway.public for other in self.sites.values() for gateway in other.gateways)
+        if len(self.sites) > 1 and not (site.via or is_open):
+            yield "its daemons have no fixed host, so it needs `via`, or another site with a `public` gateway"
 
     def _problems_of_dataset(self, name: str, paths: dict[str, str]) -> Iterator[str]:
         if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}", name):
@@ -187,6 +218,14 @@ class Deployment(Config):
                 yield f"{site} has no store server to read it"
             elif not path.startswith("/") or names <= {"", "."} or ".." in names or "\0" in path:
                 yield f"{site} takes the absolute path of a directory below /, with no `..`, and not {path[:200]!r}"
+
+    @property
+    def ssh_site(self) -> str | None:
+        """Whose gateways run ssh to the sites with `via`, if there are any: the first that can, coordinators' first."""
+        if not any(site.via for site in self.sites.values()):
+            return None
+        names = [*(each.site for each in self.coordinators if each.site in self.sites), *self.sites]
+        return next((name for name in names if self.sites[name].gateways and not self.sites[name].is_strict), None)
 
     @property
     def store_addresses(self) -> dict[str, list[str]]:

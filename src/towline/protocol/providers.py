@@ -41,6 +41,7 @@ class BatchSettings(ScriptSettings, kw_only=True):
     """The compute nodes must see the agent's home directory, at the same path."""
 
     env: dict[str, str] = {}  # for the queue's own commands
+    daemon_options: list[str] | None = None  # in the place of `options`, for the jobs of `daemons = "batch"`
     notice_signal: Literal["USR1", "TERM"] = "USR1"  # the first signal of a preemption, `notice_s` before its end
 
 

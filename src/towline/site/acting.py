@@ -51,7 +51,7 @@ class ActingAgent:
         seen_at_s: dict[str, float] | None = None,
     ) -> None:
         site, deployment = network.identity.site, network.deployment
-        has_standby = len(deployment.sites[site].agents) > 1
+        has_standby = len(deployment.sites[site].agents) > 1 or deployment.sites[site].daemons == "batch"
         self._state = AgentState(site, deployment.timing, settings.poll_s, memory, now_s(), has_standby)
         self._state.requests.limits = self._state.budget.limits = deployment.sites[site]
         self._state.seen_at_s = seen_at_s or {}

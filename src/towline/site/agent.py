@@ -8,6 +8,7 @@ assumes that another held a full lease whenever it joins.
 import asyncio
 import contextlib
 import logging
+import math
 import secrets
 
 from towline.host.clock import now_s
@@ -15,6 +16,7 @@ from towline.host.daemon import run_daemon
 from towline.host.home import Home
 from towline.host.sightings import Sightings
 from towline.host.tasks import watched
+from towline.host.turns import Turns
 from towline.net.channel import Channel
 from towline.net.link import Link
 from towline.net.network import Network
@@ -127,8 +129,20 @@ class Agent:
         if not self._just_took_over:
             await self._look()
         self._just_took_over = False
+        if bool(self._network.home.listen_instead) and await asyncio.to_thread(self._has_lost_turn):
+            log.warning("another batch job has taken over; standing by")
+            self._may_act_at_s = math.inf
+            self._stand_by()
         self._yield_if_paused()
         return self._acting is not None
+
+    def _has_lost_turn(self) -> bool:
+        """For an agent in a batch job, whose keeper would have stopped it by now unless that is frozen."""
+        home = self._network.home
+        with contextlib.suppress(OSError):
+            if turn := Turns(home, self._site).newest():
+                return not home.listen_instead.items() <= turn.addresses.items()
+        return False
 
     async def _look(self) -> dict[int, AgentView]:
         """Returns the other agents that answer. This agent first yields to any that acts by a better right."""

@@ -3,10 +3,12 @@
 - Every hop is authenticated, the last one too, so nothing is relayed from or to a stranger.
 - The first gateway tries those of the target's site, and then those of other sites, which gets around a cut link.
 - A gateway that was called by another site's gateway goes only to the target's site, so no route loops.
+- A site with `via` talks only to the site that runs ssh to it (`tunnel.py`), and through that to the rest.
 - Copies between stores have pumps of their own, and `outflow.py` says when they may write to the link.
 """
 
 import asyncio
+import contextlib
 import itertools
 import logging
 import os
@@ -14,7 +16,9 @@ import socket
 from collections import defaultdict
 
 from towline.host.home import Home
+from towline.host.turns import Turns
 from towline.net import handshake, sockets, watchdog
+from towline.net.channel import Channel
 from towline.net.handshake import Callee, Caller, Request, Unreachable
 from towline.net.hops import Hops
 from towline.net.link import Link
@@ -22,11 +26,13 @@ from towline.net.listener import Listener
 from towline.net.network import DIAL_LIMIT_S, Network, gateway_order
 from towline.protocol.base import Endpoint
 from towline.protocol.identity import Identity
+from towline.protocol.strict_sites import GetTroubles
 from towline.protocol.transfers import Bulk
 from towline.site.gateway.detours import Detours
 from towline.site.gateway.outflow import Flow, Outflow
 from towline.site.gateway.pump import Pump
 from towline.site.gateway.spares import SPARE_LIFE_S, SPARES_PER_PEER, Spares
+from towline.site.gateway.tunnel import Tunnel
 
 log = logging.getLogger(__name__)
 
@@ -47,17 +53,22 @@ class Gateway:
         self._spares = Spares()
         self._hops = Hops(self._call)
         self._detours = Detours(self._is_linked)
+        self._ssh_site = home.deployment.ssh_site
+        behind_ssh = [name for name, each in self._sites.items() if each.via and site == self._ssh_site]
+        self._tunnels = {name: Tunnel(home, name) for name in behind_ssh}
 
     async def run(self) -> None:
         config = self._config
         entry = config.entry if config.entry and config.entry.startswith(sockets.UNIX) else None
         addresses = dict.fromkeys(filter(None, (config.address, config.listen or config.public, entry)))
         listeners = [Listener(self._network.bind(address), address, self._answer) for address in addresses]
-        log.info("listening on %s", ", ".join(addresses))
+        log.info("listening on %s", ", ".join(listener.address for listener in listeners))
         try:
             async with asyncio.TaskGroup() as tasks:
-                for address in self._peers_to_dial() * SPARES_PER_PEER:
-                    tasks.create_task(self._offer_spares(address, tasks))
+                for tunnel in self._tunnels.values():
+                    tasks.create_task(tunnel.run())
+                for hop in self._peers_to_dial() * SPARES_PER_PEER:
+                    tasks.create_task(self._offer_spares(hop, tasks))
                 await asyncio.Future()
         finally:
             self._detours.close()
@@ -75,12 +86,12 @@ class Gateway:
         request, peer = caller.request, caller.peer
         if request.kind == "spare" and peer.role == "gateway":
             return self._spares.add(peer.site, int(peer.name), (await caller.welcome()).sock)
-        if request.kind == "talk":  # a check that this gateway is up
-            return (await caller.welcome()).close()
+        if request.kind == "talk":  # a check that this gateway is up, and perhaps a question
+            return await self._talk(caller)
         if request.kind == "introduce" and peer.role == "gateway":  # the same check, relayed
             async with asyncio.timeout(DIAL_LIMIT_S):
                 caller = await handshake.answer((await caller.welcome()).sock, self._network.credential)
-            return (await caller.welcome()).close()
+            return await self._talk(caller)
         if request.kind != "relay" or request.target is None or request.target.site not in self._sites:
             return await caller.refuse("that is no request for a relay to a site of this deployment", final=True)
         try:
@@ -94,6 +105,21 @@ class Gateway:
             return await caller.refuse(reason, final=isinstance(error, Unreachable) or not has_others)
         with sockets.closed_on_error(onward.sock):
             self._join(await caller.welcome(), onward, request.bulk)
+
+    async def _talk(self, caller: Caller) -> None:
+        await Channel(await caller.welcome(), GetTroubles, self._tell_troubles).wait_closed()
+
+    async def _tell_troubles(self, _: Channel, __: GetTroubles) -> dict[str, str]:
+        found = {}
+        for name, tunnel in self._tunnels.items():
+            if tunnel.problem:
+                found[name] = f"on {socket.gethostname()} at {self._site}, {tunnel.problem}"
+                tunnel.pace.hasten()
+        if self._sites[self._site].daemons == "batch":
+            with contextlib.suppress(OSError):
+                turn = await asyncio.to_thread(Turns(self._network.home, self._site).newest)
+                found[self._site] = turn.problem if turn else ""
+        return found
 
     def _join(self, first: Link, second: Link, bulk: Bulk | None) -> None:
         if not bulk:
@@ -112,6 +138,7 @@ class Gateway:
                 return await self._network.open(target.address, Request("introduce"))
             except OSError as error:
                 raise Unreachable(f"cannot reach {target.address} at {target.site}: {error}") from None
+        detours = detours and target.site not in self._tunnels
         others = [name for name in self._sites if detours and name not in (self._site, target.site)]
         direct = self._hops_to(target.site, request.via, beside=target.address)
         hops = direct + [hop for name in others for hop in self._hops_to(name, request.via)]
@@ -123,6 +150,8 @@ class Gateway:
     def _hops_to(self, site: str, via: int, beside: str | None = None) -> list[Hop]:
         gateways = self._sites[site].gateways
         order = gateway_order(gateways, via, beside)
+        if self._sites[site].via or self._sites[self._site].via:
+            return [(site, index) for index in order if self._ssh_site in (site, self._site)]
         return [(site, index) for index in order if gateways[index].public or self._config.public]
 
     async def _is_linked(self, site: str) -> bool:
@@ -135,28 +164,34 @@ class Gateway:
 
     async def _call(self, hop: Hop) -> Callee:
         site, index = hop
-        if public := self._sites[site].gateways[index].public:
+        if site in self._tunnels:
+            return await handshake.call(await self._tunnels[site].connect(index), self._network.credential)
+        if (public := self._sites[site].gateways[index].public) and not self._sites[self._site].via:
             return await self._network.call_gateway(public)
         return await handshake.call(await self._spares.take(site, index), self._network.credential)
 
-    def _peers_to_dial(self) -> list[str]:
-        if self._config.public:
-            return []
-        others = (site for name, site in self._sites.items() if name != self._site)
-        return [gateway.public for site in others for gateway in site.gateways if gateway.public]
+    def _peers_to_dial(self) -> list[Hop]:
+        """The gateways that this one can dial, and that cannot dial it."""
+        dials_out = not (self._config.public or self._sites[self._site].via)
+        return [
+            (name, index)
+            for name, site in self._sites.items()
+            for index, gateway in enumerate(site.gateways)
+            if name in self._tunnels or (dials_out and gateway.public and name != self._site)
+        ]
 
-    async def _offer_spares(self, address: str, tasks: asyncio.TaskGroup) -> None:
+    async def _offer_spares(self, hop: Hop, tasks: asyncio.TaskGroup) -> None:
         while True:
             try:
                 async with asyncio.timeout(DIAL_LIMIT_S):
-                    sock = (await (await self._network.call_gateway(address)).ask(Request("spare"))).sock
+                    sock = (await (await self._call(hop)).ask(Request("spare"))).sock
                 with sockets.closed_on_error(sock):
                     async with asyncio.timeout(SPARE_LIFE_S):
                         caller = await handshake.answer(sock, self._network.credential)
             except TimeoutError:
                 continue
             except OSError as error:
-                log.debug("no spare connection to %s: %s", address, error)
+                log.debug("no spare connection to %s: %s", hop, error)
                 await asyncio.sleep(_REDIAL_S)
             else:
                 tasks.create_task(self._serve_spare(caller, sock))
