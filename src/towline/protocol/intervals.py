@@ -60,6 +60,7 @@ class Intervals:
     first_event_cut_retry_s = _leases(per=4)  # it doubles, up to `patience_s`
     missing_pilot_s = _leases(per=4)  # a living proxy finds a new agent within a second or two
     launch_rest_s = _leases(per=40)  # it doubles with each launch that fails, up to `patience_s`
+    delivery_room_wait_s = _patiences(per=4)  # then a cut for piled-up output is ordered, though room may be short
     idle_termination_s = _patiences(10)  # for a lead that stores nothing, although nothing is known to be wrong
 
     # Sick nodes
@@ -125,6 +126,10 @@ class Intervals:
     last_line_gap_s = _leases(per=2, least_s=1.0)  # between two reports of what a job has last printed
     sighting_gap_s = _leases(per=2)
     early_launch_life_s = _leases(3)  # without its order being repeated
+    network_look_s = _patiences(per=30, most_s=1.0)  # between two looks at the ranks' links
+    before_linger_s = _patiences(4)  # what `before` leaves behind may prepare the ranks' files, or wait for the ranks
+    first_unasked_cut_rest_s = _leases(per=4)  # it doubles, up to `patience_s`
+    delivered_list_s = _leases(per=4)  # how long a cut waits to learn which files have been delivered
     cut_allocation_s = _patiences(per=4, most_s=2.0)  # by which a cut may come late, so that its pause is shorter
 
     @property

@@ -117,6 +117,6 @@ class DeliveryPace:
         waited_s = pace.waiting.look(holds=may_cut) if piled else pace.waiting.unbroken(holds=False)
         if not piled or not may_cut or job.wanted_cut > job.incarnation.stored_cut:
             return
-        if 1.25 * piled.size_bytes <= self._spare_bytes(job) or waited_s > timing.patience_s / 4:
+        if 1.25 * piled.size_bytes <= self._spare_bytes(job) or waited_s > timing.delivery_room_wait_s:
             pace.unseen_bytes, pace.busy_s = pace.unseen_bytes + piled.size_bytes, context.now_s
             context.apply(job, events.SaveWanted())

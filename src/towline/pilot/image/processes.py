@@ -68,7 +68,6 @@ from towline.protocol.steps import Step, planned_steps
 log = logging.getLogger(__name__)
 
 _THREADS = 64  # they mostly wait for a rank
-_BEFORE_LINGERS_PATIENCES = 4  # what `before` leaves behind may prepare the ranks' files, or may wait for the ranks
 _STILL_IN_BACKGROUND = (
     "a process that `before` left in the background has held the step's output for {:.0f} s, and the ranks"
     " wait for that. If they need its work, end the step with `wait`. If it is to run beside them, redirect both its"
@@ -345,7 +344,7 @@ class Processes:
         """What `before` leaves with its output redirected is a helper, which runs beside the ranks."""
         home, polls = self._context.home, 0
         is_bounded = self._context.launch.level >= Since.BOUNDED_WAIT_AFTER_BEFORE
-        most_s = _BEFORE_LINGERS_PATIENCES * home.deployment.timing.patience_s if home and is_bounded else 0
+        most_s = home.deployment.timing.before_linger_s if home and is_bounded else 0
         while is_output_held():
             await asyncio.sleep(POLL_S)
             polls += 1

@@ -59,7 +59,7 @@ class Deliveries:
         timing = self._gang.own.context.home.deployment.timing
         self._offered_ns, size_bytes = self._latest_ns[terms.delivered], 0
         with contextlib.suppress(StoreError, TimeoutError):
-            async with asyncio.timeout(_RESCUE_PATIENCE_S if urgency == Urgency.RESCUE else timing.lease_s / 4):
+            async with asyncio.timeout(_RESCUE_PATIENCE_S if urgency == Urgency.RESCUE else timing.delivered_list_s):
                 files = await self._store.list_delivered(targets, terms.delivered, terms.taken)
             for file in sorted(files, key=lambda file: -file.size_bytes)[:_MOST_DROPPED_FILES]:
                 if (size_bytes := size_bytes + len(file.path + file.place + file.pieces)) <= _MOST_LISTED_BYTES:

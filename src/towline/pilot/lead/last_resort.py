@@ -39,7 +39,7 @@ class LastResort:
                 self._not_left = None
             rest_s -= look_s
             if checkpoints.is_saving:  # orders may come back a moment before the lease does
-                rest_s = doubled(timing.lease_s / 4, max(tries - 1, 0), timing.patience_s)
+                rest_s = doubled(timing.first_unasked_cut_rest_s, max(tries - 1, 0), timing.patience_s)
             elif rest_s <= 0 and not nodes.own.branch.silence.is_any_unheard:
                 checkpoints.cut_unasked()
                 tries += 1

@@ -29,7 +29,6 @@ log = logging.getLogger(__name__)
 _BUSY_RECORDS, _BUSY_BYTES = 64, 64 << 10  # half of a rank's links are kept for pairs that have passed one of these
 _FIRST_SEARCH_S, _LAST_SEARCH_S = 0.005, 2.0
 _POLL_S, _POLLS_PER_QUESTION = 0.001, 10
-_LONGEST_LOOK_S, _LOOKS_PER_PATIENCE = 1.0, 30
 
 
 class NetworkLinks:
@@ -54,7 +53,7 @@ class NetworkLinks:
             command = port_command(provider, self._directory, world, index, len(mailboxes), context.network_dir)
             self.files[rank] = RankFile(context.run_dir, rank, mailboxes[rank], command)
         self._neighbours = Neighbours(context, self.files, node_of, provider.most_links)
-        self._look_s = min(_LONGEST_LOOK_S, context.home.deployment.timing.patience_s / _LOOKS_PER_PATIENCE)
+        self._look_s = context.home.deployment.timing.network_look_s
         self._decided: set[Pair] = set()
         self._hand_overs = itertools.count(1)
         self._should_search, self._may_be_finishing = asyncio.Event(), asyncio.Event()
