@@ -11,6 +11,8 @@ from towline.pilot.fabric.network.port import Port
 from towline.pilot.fabric.network.providers import port_command, provider_named
 from towline.pilot.fabric.network.rank_file import PACKET
 
+RECEIVED = 1 << 40  # each packet confirms so many, which shows in the link of a rank that accepts one
+
 
 async def send_as_rank_0(mesh, *, secret_off_by, epoch_off_by):
     """Sends rank 1 the packets that it expects next, but with other bytes. The ranks are parked meanwhile."""
@@ -18,7 +20,7 @@ async def send_as_rank_0(mesh, *, secret_off_by, epoch_off_by):
     await asyncio.gather(*(each.park() for each in mesh.rank_processes))
     contact, sent = mesh.network_files()[1].contact, mesh.network_files()[0].links[1].sent
     secret, epoch = contact.secret ^ secret_off_by, mesh.contexts[0].launch.incarnation.epoch - epoch_off_by
-    packets = [PACKET.pack(secret, sent + ahead, 0, epoch, 0, 80, 0, 2) + b"\xff" * 80 for ahead in range(20)]
+    packets = [PACKET.pack(secret, sent + ahead, RECEIVED, epoch, 0, 80, 0, 2) + b"\xff" * 80 for ahead in range(20)]
     command = port_command(provider_named(mesh.network), next(mesh.network_dir.path.glob("*/")), uuid.uuid4(), 0, 1)
     sender = await asyncio.create_subprocess_exec(sys.executable, "-m", __name__, stdin=asyncio.subprocess.PIPE)
     await sender.communicate(pickle.dumps((command, contact.name, [*packets, b"short"])))

@@ -9,14 +9,15 @@ import pytest
 
 from tests.network import campaign
 from tests.network.campaign import until_carried
-from tests.network.stale_sender import send_as_rank_0
+from tests.network.stale_sender import RECEIVED, send_as_rank_0
 from tests.support.memory_store import MemoryStore
 from tests.support.mesh import PATIENCE_S, Mesh, spec_of, until
 from towline.pilot.contracts import CannotCut
-from towline.pilot.fabric.network import links, watch
+from towline.pilot.fabric.network import watch
 from towline.pilot.fabric.network.rank_file import RankFile
 from towline.pilot.node.memory_use import use_above
 from towline.pilot.node.progress import ProgressWatch
+from towline.protocol.intervals import Intervals
 
 pytestmark = pytest.mark.usefixtures("on_loopback")
 PROVIDERS = ["shm", "tcp;ofi_rxm"]
@@ -25,7 +26,7 @@ APART = [("a", [0]), ("a", [1])]
 
 @pytest.fixture
 def quick_looks(monkeypatch):
-    monkeypatch.setattr(links, "_LONGEST_LOOK_S", 0.1)
+    monkeypatch.setattr(vars(Intervals)["network_look_s"], "_most_s", 0.1)
 
 
 @pytest.fixture
@@ -63,8 +64,10 @@ async def test_a_stale_senders_packets_are_never_delivered(on_shm, network):
         await send_as_rank_0(mesh, secret_off_by=0, epoch_off_by=1)
         await send_as_rank_0(mesh, secret_off_by=1, epoch_off_by=0)
         await mesh.rounds(10)
+        link = mesh.network_files()[1].links[0]
+        assert link.confirmed < RECEIVED
         await send_as_rank_0(mesh, secret_off_by=0, epoch_off_by=0)  # which shows that the others did arrive
-        await until(lambda: mesh.printed(1, "err"))
+        await until(lambda: link.confirmed == RECEIVED)
 
 
 @pytest.mark.parametrize("network", PROVIDERS)
