@@ -14,7 +14,9 @@ import click
 import pytest
 
 from tests.site.test_slurm import directory as directory
-from tests.support.slurm import DEFAULTS, needs_slurm, slurm_clusters
+from tests.support.accounts import slurm_accounts
+from tests.support.slurm import DEFAULTS, needs_slurm
+from tests.support.sshd import needs_sshd
 from towline import lab
 from towline.cli.launcher_line import CannotHonour, TakesLauncherFlags, UnknownFlag, _words_of_flag
 from towline.cli.main import towline
@@ -57,37 +59,21 @@ def test_the_lab_part(tmp_path):
 
 
 @needs_slurm
+@needs_sshd
 def test_the_part_with_two_slurm_clusters(tmp_path, directory):
-    """Slurm has its default settings, SMT and a partition of one hour. The only edits are those that doctor names."""
-    init, export, start, doctor, again, restart, submit, fetch = CLUSTERS
-    with slurm_clusters(directory, ["kestrel", "marlin"], settings=DEFAULTS) as clusters:
-        logins = {name: Account(tmp_path / f"at-{name}", each.prefix(), each.env) for name, each in clusters.items()}
-        user = Account(tmp_path / "user", clusters["marlin"].prefix(), clusters["marlin"].env)
+    """Slurm has its default settings, SMT and a partition of one hour."""
+    six, compare, edit = CLUSTERS
+    assert len(re.split(r"\n|&&|;", six.strip())) == 6
+    with slurm_accounts(directory, settings=DEFAULTS) as (clusters, _, ssh):
+        user = Account(tmp_path / "user", clusters["marlin"].prefix(), ssh.env(clusters["marlin"].env))
         for block in INSTALL:
             user.type(block)
         user.type(re.search(r"cat > .*\nEND\n", LAB[0], re.S)[0])
-        (user.home / "wheels").mkdir()
-        for name, cluster in clusters.items():
-            init = init.replace(f"login.{name}.example.org", cluster.login)
-            copy = rf"scp (.*) login.{name}.example.org:", rf"cp \1 {logins[name].home}"
-            export, again = (re.sub(*copy, block) for block in (export, again))
-        user.type(init + export)
-        for name, login in logins.items():
-            login.type(start.replace("kestrel", name))
-
-        file = user.home / "tidewater/deployment.toml"
-        # init could ask only the queue at which the user sits.
-        (named,) = set(re.findall(r"-> set (.*?)\. Then", user.type(f"! {doctor}")))
-        for key, value in re.findall(r"(\w+) = (\d+)", named):
-            file.write_text(re.sub(rf"(?m)^{key} = \S+", f"{key} = {value}", file.read_text()))
-        user.type(again)
-        for name, login in logins.items():
-            login.type(restart.replace("kestrel", name))
-
-        said = user.type(submit)
+        said = user.type(f"cd ~/gyre\n{six}")
         assert said.count("test pilot: an MPI job of 3 ranks gave the right answer") == 2
         assert said.count("limits: the settings suit the partition") == 2
-        assert user.type(fetch) == "identical\n"
+        assert user.type(compare) == "identical\n"
+        user.type(edit)
 
 
 @pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)

@@ -142,10 +142,10 @@ class Cluster:
 
 
 @contextlib.contextmanager
-def slurm_clusters(directory, names, nodes=2, settings=_QUICK_WITH_PREEMPTION):
+def slurm_clusters(directory, names, nodes=2, settings=_QUICK_WITH_PREEMPTION, **lab_options):
     processes = []
     try:
-        with running_lab(directory / "lab", trace(*map(site, names)), start=[]) as lab:
+        with running_lab(directory / "lab", trace(*map(site, names)), start=[], **lab_options) as lab:
             clusters = {name: Cluster(lab, name, directory / name, nodes, processes, settings) for name in names}
             for cluster in clusters.values():
                 cluster.wait_until_idle()
