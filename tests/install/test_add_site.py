@@ -14,7 +14,7 @@ from tests.support.slurm import needs_slurm
 from tests.support.sshd import needs_sshd
 from towline.host.home import Home
 
-GATED = '#!/bin/bash\nmark=$RANDOM$RANDOM\necho $mark\nuntil [ -e go ]; do sleep 0.2; done\necho $mark\n'
+GATED = "#!/bin/bash\nmark=$RANDOM$RANDOM\necho $mark\nuntil [ -e go ]; do sleep 0.2; done\necho $mark\n"
 
 
 class Admin:
@@ -58,7 +58,9 @@ def test_sites_are_added_edited_and_upgraded_around_a_job_and_failures_change_no
         (admin.work / "gated").write_text(GATED)
         (admin.work / "gated").chmod(0o755)
         admin.run("submit", "-n", "1", "--name", "first", "--", "./gated")
-        mark = wait_until(lambda: admin.run("logs", "1").stdout, 300, "the job's start")
+        mark = wait_until(
+            lambda: admin.run("checkpoint", "1") and admin.run("logs", "1").stdout, 300, "the job's start"
+        )
 
         add_marlin = "add-site", "marlin", "--ssh", "marlin", "--no-pilot"
         before = admin.file.read_text(), supervisors()

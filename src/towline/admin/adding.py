@@ -16,7 +16,7 @@ from towline import deploy
 from towline.admin.accounts import Account, one_change_at_a_time, read_accounts, write_accounts
 from towline.admin.applying import Rollout, visiting_all
 from towline.admin.requests import CheckHost, StopListening, Survey, Surveyed
-from towline.admin.routes import Hub, Route, find_route, route_over
+from towline.admin.routes import FIRST_SITE_REMEDY, Hub, Route, find_route, route_over
 from towline.admin.visit import Tell, Visit
 from towline.client.session import default_home
 from towline.doctor import Finding, examine
@@ -92,6 +92,8 @@ def _check(home: Home, name: str, site: NewSite) -> None:
     if site.host and not re.fullmatch(r"[\w.:-]+", site.host, re.ASCII):
         raise Refusal(f"{site.host!r} is not a host's name or address")
     if not home.file.exists():
+        if site.via or site.daemons == "batch":
+            raise Refusal(f"the first site can have neither --via nor --daemons batch. {FIRST_SITE_REMEDY}")
         return
     if home.deployment.coordinators[0].address.startswith(UNIX):
         raise Refusal(f"the deployment in {home.path} is for this machine alone: set TOWLINE_HOME to a new directory")

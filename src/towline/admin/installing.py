@@ -61,7 +61,12 @@ def install(home: Home, site: str, account: Account, login: Login, tell: Callabl
     steps += _write_script("towline", f'exec {quote(f"{folder}/python")} -m towline "$@"')
     if "installed" not in found:
         steps += ["sync -f . || true", f"ln -sT {folder.name} ../{name}"]
-    login.run(["sh"], _launcher(account, "\n".join(steps)).encode())
+    try:
+        login.run(["sh"], _launcher(account, "\n".join(steps)).encode())
+    except Refusal as error:
+        raise Refusal(
+            f"the installation in {site_home} did not finish, and can be run again: {error}", error.code
+        ) from None
     return folder
 
 

@@ -20,6 +20,11 @@ from towline.net.sockets import UNIX, join_address, split_address
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import Deployment, SiteConfig
 
+FIRST_SITE_REMEDY = (
+    "Users enter by the first site. So run `add-site --here` on its login node and work from there, or first add "
+    "another site that you can reach: one small host will do, with `--provider local`"
+)
+
 
 @dataclass(frozen=True)
 class Route:
@@ -72,6 +77,8 @@ def find_route(new: Visit, found: Surveyed, token: str, account: Account, hub: H
     if hub and hubs_doors:
         outward = f"{new.site} cannot reach {hub.name} at {' or '.join(hubs_doors)}"
         problem = outward if inward else f"{problem}, and {outward}"
+    if not hub:
+        raise Refusal(f"{problem}. {FIRST_SITE_REMEDY}")
     if not ssh:
         raise Refusal(f"{problem}. Have those ports opened, or give --via 'ssh HOST'")
     try:
