@@ -74,8 +74,8 @@ def _first_file_system(top):
     ).stdout
 
 
-def run_in_guest(command, limit_s=900):
-    """Returns the command's exit status and its output."""
+def run_in_guest(command, limit_s=570):
+    """Returns the command's exit status and its output. The limit is below pytest's, so a hang shows the console."""
     with tempfile.TemporaryDirectory() as name:
         work = Path(name)
         (work / "initrd").write_bytes(_first_file_system(work / "first"))
@@ -83,7 +83,8 @@ def run_in_guest(command, limit_s=900):
         sharing = "local,security_model=none,multidevs=remap"
         qemu = [
             *("qemu-system-x86_64", "-nodefaults", "-display", "none", "-serial", "stdio", "-no-reboot"),
-            *("-accel", "tcg", "-cpu", "max", "-smp", "4", "-m", "2G", "-initrd", work / "initrd"),
+            # One thread: with one for each processor, a guest that patches its own code, as Linux does, can lock up.
+            *("-accel", "tcg,thread=single", "-cpu", "max", "-smp", "4", "-m", "2G", "-initrd", work / "initrd"),
             *(
                 "-kernel",
                 next(KERNEL.glob("boot/vmlinuz-*")),
