@@ -232,6 +232,8 @@ class JobRules:
         for each in self.seen:
             if audit.what != "output" and each.status["state"] in ENDED:
                 return each.unchanged_until_s
+            if audit.what == "checkpoint" and is_delivering(each.status) and not is_delivering(shown[0].status):
+                return each.unchanged_until_s  # its output has counted, and is all that a completed job keeps
             is_slimmed = shown and is_delivering(shown[-1].status) and each.at_s > shown[-1].at_s
             if is_slimmed and _root(each.status) != audit.root:  # an output, replaced before the job is shown as ended
                 return each.unchanged_until_s

@@ -59,11 +59,12 @@ class _Member:
             "STEPS": str(luck.choice([12, 24, 40])),
             "FORCING": str(luck.choice(self._copies)),
         }
-        self._inodes, self._puts = {}, 0
+        self._inodes, self._puts, self._has_ended = {}, 0, False
 
     def run(self):
         self._prepare()
         self._run_with_stock_mpiexec()
+        watching = self._users.start(self._watch_the_destination)  # whole legs may pass while a repeat is answered
         self._submit()
         self._spoil_the_dataset()
         ended = []
@@ -75,6 +76,8 @@ class _Member:
             if leg in self._users.insist("status", leg, lambda client: [job.name for job in client.jobs()]):
                 ended.append(leg)
                 self._see_through(leg, is_unwanted=True)
+        self._has_ended = True
+        watching.result()
         for leg in ended:
             self._users.collect(leg, remove=True)
         shutil.rmtree(self._top, ignore_errors=True)
@@ -159,12 +162,16 @@ class _Member:
         users.ids[leg] = users.statuses[leg].id
         steering = users.start(users.cancel if is_unwanted else self._steer, leg)
         while (job := users.statuses[leg]).state not in ENDED:
-            self._note_arrivals()
             users.pause(0.1)
-        self._note_arrivals()
         self._recorder.add("destination", job=leg, files=[path.name for path in self._destination.glob("[!.]*")])
         steering.result()
         return job
+
+    def _watch_the_destination(self):
+        while not self._has_ended:
+            self._note_arrivals()
+            self._users.pause(0.1)
+        self._note_arrivals()
 
     def _note_arrivals(self):
         for path in sorted(self._destination.glob("[ho]*")):

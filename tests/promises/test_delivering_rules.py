@@ -1,9 +1,10 @@
-"""What the checker lets a destination keep. The records here are made up."""
+"""What the checker excuses at a delivering job's end. The records here are made up."""
 
 from types import SimpleNamespace
 
 import pytest
 
+from tests.promises.checker import JobRules
 from tests.promises.delivering_rules import strays_in
 
 PIECE = ".towline-delivery/owner/pieces/04ff"
@@ -23,3 +24,17 @@ def test_only_its_own_folder_may_stay_and_only_if_the_end_took_longer_than_the_p
     record = SimpleNamespace(all=lambda event, job=None: events[event])
     delivered = SimpleNamespace(job="job", files=dict.fromkeys(["hist.0", PIECE, "draft"]), orders={})
     assert strays_in(record, delivered) == strays
+
+
+@pytest.mark.parametrize(("root", "at_s", "is_breach"), [("cut", 19, True), ("cut", 25, False), ("output", 25, True)])
+def test_a_checkpoint_needs_two_copies_until_the_output_counts_which_then_needs_them(root, at_s, is_breach):
+    def seen(at_s, state, root, checkpoint):
+        status = {"state": state, "snapshot": {"root": root}, "checkpoint": checkpoint, "checkpoints": [{"number": 1}]}
+        return SimpleNamespace(unchanged_until_s=at_s - 1, at_s=at_s, status=status)
+
+    audit = SimpleNamespace(what="checkpoint", root=root, began_s=at_s, at_s=at_s, sites=["a"], unseen=[], printed={})
+    statuses = [seen(11, "running", "cut", {"root": "cut"}), seen(21, "running", "output", None)]
+    events = {"audited": [audit], "status": [*statuses, seen(31, "completed", "output", None)]}
+    notes = SimpleNamespace(processes={}, gangs=list)
+    record = SimpleNamespace(all=lambda event, job=None: events.get(event, []), notes=lambda job: notes)
+    assert any(JobRules(record, SimpleNamespace(job="job", at_s=0)).durable()) == is_breach
