@@ -7,7 +7,7 @@ import shlex
 import time
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import click
 
@@ -42,15 +42,16 @@ from towline.client import Client, Job
 from towline.client.batch_jobs import read_batch_script, slots_of
 from towline.client.fetching.following import Chain, Stage
 from towline.client.following import Following
-from towline.client.members import Member, expand
 from towline.client.placeholders import fill
 from towline.client.session import default_home
 from towline.embedded import create_embedded, temporary_deployment
 from towline.host.home import Home
-from towline.programs.environment import Shell
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.jobs import JobSpec, JobStatus
 from towline.protocol.queue_calls import caller_of
+
+if TYPE_CHECKING:
+    from towline.client.members import Member
 
 _MOST_HISTORIES_READ = 10
 
@@ -187,6 +188,8 @@ def show_submitted(ids: Sequence[JobId], as_json: bool) -> None:
 
 
 def _show_plan(job: Job, specs: Sequence[JobSpec], as_json: bool) -> None:
+    from towline.programs.environment import Shell  # see `_expand`
+
     script = read_batch_script(job)[1]
     readings = script.request.readings if script and script.request else []
     if as_json:
@@ -206,12 +209,14 @@ def _show_plan(job: Job, specs: Sequence[JobSpec], as_json: bool) -> None:
     note(f"{len(specs)} job{'s' * (len(specs) > 1)} would be submitted")
 
 
-def _expand(job: Job, withheld_stdin: str = "") -> list[Member]:
+def _expand(job: Job, withheld_stdin: str = "") -> list["Member"]:
+    from towline.client.members import expand  # slow to import, so `run` starts its daemons first
+
     home = Home(default_home())
     return expand(job, home.deployment if home.file.exists() else None, withheld_stdin)
 
 
-def _destinations(members: Sequence[Member], output: str | None) -> list[Path]:
+def _destinations(members: Sequence["Member"], output: str | None) -> list[Path]:
     """The output directory is checked before the run, so that a mistake does not show only at its end."""
     if output is None:
         paths = [member.directory for member in members]
@@ -228,7 +233,7 @@ def _destinations(members: Sequence[Member], output: str | None) -> list[Path]:
     return paths
 
 
-def _output_of(member: Member, output: str) -> Path:
+def _output_of(member: "Member", output: str) -> Path:
     """It depends on that member alone, so one that is run again by itself lands where it did."""
     path = Path(fill(output, member.values))
     has_member = Path(fill(output, {**member.values, "member": "-1"})) != path

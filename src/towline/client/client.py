@@ -7,18 +7,16 @@ import os
 import secrets
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import Any, Literal, TypeVar
+from typing import TYPE_CHECKING, Any, Literal, TypeVar
 
-from towline.client import download, late_inputs, looking, output, putting, rescue, upload
+from towline.client import download, late_inputs, looking, output, putting, rescue
 from towline.client.batch_jobs import with_own_directives
-from towline.client.branching import BranchRequest
 from towline.client.connection import Connection
 from towline.client.fetching.destination import Fetch
 from towline.client.fetching.following import Chain
 from towline.client.fetching.merging import OnConflict
 from towline.client.following import Following
 from towline.client.job import Job
-from towline.client.members import Member, expand
 from towline.client.names import all_jobs, find_ids, find_jobs, listed, read_words
 from towline.client.output import Line, Restart
 from towline.client.session import Session, default_home, find_person
@@ -34,6 +32,11 @@ from towline.protocol.timeline import Timeline
 from towline.protocol.waits import is_saving_smoothly
 from towline.store.tree import Progress
 from towline.store.tree_patterns import Patterns
+
+# The modules that examine and upload a job take a quarter of the package's time to import. Most commands never submit,
+# and `run` starts its daemons first, so the methods that need those modules import them.
+if TYPE_CHECKING:
+    from towline.client.members import Member
 
 T = TypeVar("T")
 OnTrouble = Callable[[JobStatus], object]
@@ -90,19 +93,23 @@ class Client:
 
     def submit(self, job: Job, progress: Progress | None = None) -> list[JobId]:
         """Returns once the submission is acknowledged: one id for each member."""
+        from towline.client.members import expand
+
         job = with_own_directives(job)
         return self.submit_members(expand(job, self.home.deployment), job.key, progress)
 
     def submit_members(
         self,
-        members: Sequence[Member],
+        members: Sequence["Member"],
         key: str | None = None,
         progress: Progress | None = None,
         on_note: looking.Tell = lambda _: None,
         in_use: Sequence[Path] | None = None,
     ) -> list[JobId]:
         """KeyboardInterrupt withdraws the submission, and cancels any jobs that it has made."""
-        submission = upload.Submission(self._session, members, key, on_note, in_use)
+        from towline.client.upload import Submission
+
+        submission = Submission(self._session, members, key, on_note, in_use)
         try:
             return self._run(submission.send(progress))
         except KeyboardInterrupt:
@@ -111,9 +118,12 @@ class Client:
 
     def check(self, job: Job) -> list[JobSpec]:
         """A dry run: raises the Refusal that `submit` would, sends no files, and returns what each member would run."""
+        from towline.client.members import expand
+        from towline.client.upload import Submission
+
         job = with_own_directives(job)
         members = expand(job, self.home.deployment)
-        self._run(upload.Submission(self._session, members, job.key).check())
+        self._run(Submission(self._session, members, job.key).check())
         return [member.spec for member in members]
 
     def ids(self, words: Sequence[str], *, destructive: bool = False) -> list[JobId]:
@@ -413,6 +423,8 @@ class Client:
         fields: dict[str, Any] = {"array": array, "parameters": parameters, "templates": templates, "deliver": deliver}
         described = Job(command="true", batch=True, name=name or "", key=key, **fields)
         entries = list(map(str, [files] if isinstance(files, Path | str) else files))
+        from towline.client.branching import BranchRequest
+
         request = BranchRequest(self._session, parent := self.status(job), described, entries)
         if not parent.checkpoint and parent.state not in ENDED:
             self.checkpoint([parent.id], lambda job: on_note(f"job {job.id} is {job.state}: {job.reason}"))
