@@ -129,7 +129,9 @@ def test_a_frozen_job_keeps_its_stores_path_and_a_broken_chain_is_named_and_mend
         assert "already run" in centre.towline("west", "up").stderr
 
         first = centre.turns.newest()
-        frozen = centre.processes_on(centre.west, first.host.replace("n", "node"))  # slurmd too, so Slurm cannot help
+        # With slurmstepd frozen too, Slurm cannot end the job. Not slurmd: its nsenter would stop itself for good.
+        node = first.host.replace("n", "node")
+        frozen = [pid for word in ("slurmstepd", "towline.s") for pid in centre.processes_on(centre.west, node, word)]
         signal_all(frozen, signal.SIGSTOP)
         try:
             served = stores_that_have_served()

@@ -1,6 +1,7 @@
 """Two sites with a home each: `east` has the coordinator, and `west` is a strict centre with a real Slurm."""
 
 import contextlib
+import getpass
 import json
 import os
 import shutil
@@ -56,7 +57,7 @@ class Centre:
                 timing=Timing(lease_s=lease_s, patience_s=600),
             )
         )
-        issue_all(self.home)
+        issue_all(self.home, getpass.getuser())
         self.homes = {"east": self.home.path, "west": directory / "for-west"}
         export_site(self.home, "west", self.homes["west"])
         self.turns = Turns(Home(self.homes["west"]), "west")
