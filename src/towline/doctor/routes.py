@@ -73,6 +73,8 @@ async def _knock(network: Network, service: Service) -> Finding | None:
                 gateway = home.deployment.sites[service.site].gateways[service.index]
                 if not (address := gateway.entry or gateway.public):
                     return None
+                if home.deployment.sites[service.site].via and not is_here(home, service):
+                    return None
                 remedy += f"; if it runs, open {address} to this host, or remove `public` to make it dial out"
                 (await network.call(address)).close()
             else:
