@@ -54,3 +54,6 @@ tells which names member 7 would have written, so a stale file there is not caug
 ## Tests
 
 `tests/coordinator/test_branches.py` and `python -m tests.simulation --ensembles` put both under the simulation's invariants. `tests/end_to_end/test_branch.py` has each rule on real processes.
+
+Seed 44 of `--ensembles --events 2` once reported collected data, of a job that was no branch, in a deployment of one site. Rot took a chunk at one server, and 37 ms later the site's last copy was deleted with no
+request in between. That fits a sweep which was dropping a surplus copy after it had checked the other, and no store can prevent that. The check was left as strict as it is.

@@ -19,3 +19,31 @@ cycle, the last member got its inputs after 18 s and had its output counted afte
 Next would be to write and confirm the inputs of all members that become ready together in one request, and to join each member's output as it arrives.
 
 On 32 idle cores at `4d4a820`, a first cycle took 29.9 s with its programs, and 45 core-s of proxies, 6 of the coordinator and 17 of stores. The measurement's own time limit ended the run in the second cycle.
+
+## An account of one cycle
+
+That 29.9 s was a first cycle, which includes the submissions and the pilots' start. The benchmark now prints the last cycle's phases. These are second cycles, one run each, at loads of 30 to 80 on 32 cores.
+The two runs before had a sampling profiler attached.
+
+| Seconds from the previous analysis | Before | Before, again | With the two changes below |
+|---|---|---|---|
+| The last member has its inputs | 4.4 | 5.6 | 5.7 |
+| It has started | 6.8 | 9.1 | 7.8 |
+| It has exited | 10.3 | 12.9 | 13.4 |
+| Its output counts | 13.5 | 15.4 | 17.7 |
+| The analysis has its inputs | 16.8 | 19.7 | 20.2 |
+| It has completed | 21.2 | 25.0 | 25.3 |
+| Beyond the programs | 19.7 | 21.3 | 22.8 |
+
+- **Outputs are read as their members complete.** The wait for the analysis's inputs fell from 3.3 and 4.3 s to 2.5. The rest is the join of 77,000 names, and writing its tree. It costs the coordinator the memory of up to 400,000 entries.
+- **A job's start and end no longer look at every other job of the machine.** They did so for names in `/dev/shm`, on the event loop and under one lock. Waiting for that lock was 9% of the samples of a proxy's loop. Its gain was not measured by itself.
+
+The whole cycle shows no gain beyond the noise of the load, and **the target is still missed.** What remains has no single cause:
+
+| Part | Cost for each member | Made of |
+|---|---|---|
+| The first site's one store server | 25 to 30 ms | Small requests and trips to threads, for two roots. No function has a tenth. |
+| A proxy | 130 to 200 ms, two fifths of it in the kernel | Making and removing 512 files, and the final cut. |
+| The coordinator | 30 ms | Half is decoding, checking and joining trees. |
+
+The store server and the coordinator are one interpreter each, so each needs about 9 s for 300 members. Ten seconds would take confirming many roots in one request, and trees that are joined by pages and not by names.

@@ -11,7 +11,7 @@ from weakref import WeakValueDictionary
 import msgspec
 
 from towline.coordinator.state.dependencies import Gathered
-from towline.coordinator.state.instructions import GatherInputs, Source
+from towline.coordinator.state.instructions import GatherInputs, ReadAhead, Source
 from towline.coordinator.stores import Driver
 from towline.host.tasks import Tasks, together
 from towline.net.network import Network
@@ -28,7 +28,27 @@ from towline.store.tree_namespace import Namespace
 
 _JOBS_AT_ONCE = 8
 _OUTPUTS_AHEAD = 16
+_MOST_ENTRIES_AHEAD = 400_000  # about 200 MB. The oldest go first, since their jobs may never be gathered
+_ENTRIES_PER_OUTPUT = 10  # what one takes besides its entries
 _OUTPUTS_KEPT = 4  # the members of an ensemble all take from the same one
+
+
+_Key = tuple[Digest, Digest | None]  # an output, and the inputs of its job
+
+
+def _key_of(source: Source) -> _Key:
+    return source.output.root, source.inputs.root if source.inputs.sites else None
+
+
+def _entries_of(output: Output) -> int:
+    return _ENTRIES_PER_OUTPUT + len(output.files.entries) + 2 * len(output.inputs.entries)
+
+
+async def _read_output(store: StoreClient, source: Source) -> Output:
+    """An output is whole without its inputs, which may have been destroyed."""
+    files, sites = await _files_of(store.reader(source.output.sites), source.output.root), source.inputs.sites
+    inputs = await read_tree(store.reader(sites), source.inputs.root) if sites else Tree([])
+    return await asyncio.to_thread(lambda: Output(Namespace(files), inputs, knows_inputs=bool(sites)).indexed())
 
 
 async def _files_of(reader: Reader, root: Digest) -> Tree:
@@ -45,12 +65,36 @@ class Gathering:
         self._store: StoreClient | None = None
         self._tasks = Tasks(lambda error: driver.give_up(error) if isinstance(error, Exception) else None)
         self._turns = asyncio.Semaphore(_JOBS_AT_ONCE)
-        self._outputs: OrderedDict[tuple[Digest, Digest | None], Output] = OrderedDict()  # by output and inputs
+        self._outputs: OrderedDict[_Key, Output] = OrderedDict()
+        self._ahead: OrderedDict[_Key, Output] = OrderedDict()
+        self._ahead_entries, self._asked_ahead, self._turn_ahead = 0, set[_Key](), asyncio.Semaphore(2)
         self._reading = WeakValueDictionary[Digest, asyncio.Lock]()
 
-    def carry_out(self, order: GatherInputs) -> None:
+    def carry_out(self, order: GatherInputs | ReadAhead) -> None:
         self._store = self._store or StoreClient(self._network)
-        self._tasks.start(self._run(self._store, order))
+        if isinstance(order, GatherInputs):
+            self._tasks.start(self._run(self._store, order))
+        elif (key := _key_of(order.source)) not in self._asked_ahead and key not in self._ahead:
+            self._asked_ahead.add(key)
+            self._tasks.start(self._read_ahead(self._store, order.source, key))
+
+    async def _read_ahead(self, store: StoreClient, source: Source, key: _Key) -> None:
+        """A gathering that overtakes it takes the key from `_asked_ahead`, and reads the output by itself."""
+        with contextlib.suppress(StoreError, Refusal):
+            async with self._turn_ahead:
+                output = await _read_output(store, source) if key in self._asked_ahead else None
+            if output and key in self._asked_ahead:
+                self._ahead[key] = output
+                self._ahead_entries += _entries_of(output)
+        self._asked_ahead.discard(key)
+        while self._ahead_entries > _MOST_ENTRIES_AHEAD:
+            self._take_ahead(next(iter(self._ahead)))
+
+    def _take_ahead(self, key: _Key) -> Output | None:
+        self._asked_ahead.discard(key)
+        if output := self._ahead.pop(key, None):
+            self._ahead_entries -= _entries_of(output)
+        return output
 
     async def close(self) -> None:
         await self._tasks.close()
@@ -93,12 +137,8 @@ class Gathering:
             return await self._kept_or_read(store, source)
 
     async def _kept_or_read(self, store: StoreClient, source: Source) -> Output:
-        stored, sites = source.output, source.inputs.sites
-        if (output := self._outputs.get(key := (stored.root, source.inputs.root if sites else None))) is None:
-            files = await asyncio.to_thread(Namespace, await _files_of(store.reader(stored.sites), stored.root))
-            # An output is whole without its inputs, which may have been destroyed.
-            inputs = await read_tree(store.reader(sites), source.inputs.root) if sites else Tree([])
-            output = self._outputs[key] = Output(files, inputs, knows_inputs=bool(sites))
+        if (output := self._outputs.get(key := _key_of(source))) is None:
+            output = self._outputs[key] = self._take_ahead(key) or await _read_output(store, source)
             while len(self._outputs) > _OUTPUTS_KEPT:
                 self._outputs.popitem(last=False)
         return output

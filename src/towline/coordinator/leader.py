@@ -273,7 +273,7 @@ class Leader:
                 log.info("%s", text, extra={"kind": kind, "job": job, "epoch": epoch} if job else {"kind": kind})
             case do.DeliverFiles() | do.SlimOutput():
                 self._delivering.carry_out(instruction)
-            case do.GatherInputs():
+            case do.GatherInputs() | do.ReadAhead():
                 self._gathering.carry_out(instruction)
             case _:
                 self._stores.carry_out(instruction)

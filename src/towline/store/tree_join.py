@@ -26,6 +26,11 @@ class Output:
     inputs: Tree  # of the job that made it
     knows_inputs: bool = True  # otherwise they were destroyed, and `inputs` is empty
 
+    def indexed(self) -> "Output":
+        """Works out now what a join would have to."""
+        _ = self._gone
+        return self
+
     @functools.cached_property
     def _before(self) -> tuple[Namespace, dict[bytes, list[Named]]]:
         """What the job was submitted with or given, and by absolute path the versions that others had displaced."""

@@ -21,6 +21,7 @@ class Namespace:
         self.directory = tree.paths.directory if tree.paths else _NO_DIRECTORY
         self.entries: dict[bytes, Named] = {}  # parents first
         self._children: dict[bytes, dict[bytes, None]] = defaultdict(dict)
+        self._has_links = False
         top = self.directory + b"/"
         for entry in tree.entries:
             named = self.entries[os.path.join(top, entry.target)] if isinstance(entry, HardLink) else entry
@@ -30,6 +31,7 @@ class Namespace:
         parent, _, name = path.rpartition(b"/")
         self._children[parent][name] = None
         self.entries[path] = entry
+        self._has_links |= isinstance(entry, Symlink)
 
     def remove(self, path: bytes) -> Named:
         parent, _, name = path.rpartition(b"/")
@@ -47,7 +49,7 @@ class Namespace:
     def last_link_in(self, path: bytes) -> bytes:
         """The longest start of a relative path that names a link, or nothing."""
         place, start, link = self.directory, b"", b""
-        for name in path.split(b"/"):
+        for name in path.split(b"/") if self._has_links else ():
             place, start = place + b"/" + name, os.path.join(start, name)
             if isinstance(self.entries.get(place), Symlink):
                 place, link = self.resolve(place), start

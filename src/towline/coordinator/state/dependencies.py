@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.followed import changes_followed, why_not_followed
-from towline.coordinator.state.instructions import GatherInputs, Source
+from towline.coordinator.state.instructions import GatherInputs, ReadAhead, Source
 from towline.coordinator.state.machine.events import CannotRun
 from towline.coordinator.state.records import Job
 from towline.coordinator.state.replication import Copying, Replication
@@ -38,6 +38,7 @@ Gathered = Stored | StoreError | Refusal
 class _Waiting:
     unfinished: set[JobId]
     obstacle: waits.Obstacle
+    givers: set[JobId]  # those of `input_from`
     missing: set[JobId] = field(default_factory=set)  # that have not completed, if it has `needs_at_least`
     failure: stops.StopCause | None = None
     ticket: int | None = None  # of the GatherInputs that is under way
@@ -122,7 +123,8 @@ class Dependencies:
         if (waiting := self._waiting.get(job.id)) is None:
             spec = self._context.tables.specs[job.id]
             obstacle = waits.AwaitsJobs(_jobs(spec.needs), spec.needs_at_least)
-            waiting = self._waiting[job.id] = _Waiting(set(spec.needs), obstacle)
+            givers = {name for taken in spec.input_from for name in taken.jobs}
+            waiting = self._waiting[job.id] = _Waiting(set(spec.needs), obstacle, givers)
             if problem := why_not_followed(self._context, spec):
                 waiting.failure = stops.InputsRefused(problem)
             for name in spec.needs:
@@ -159,6 +161,15 @@ class Dependencies:
                 self._note(name, ended.id)
                 if waiting.failure or not waiting.unfinished:
                     self._context.due[name] = None
+                elif ended.outcome == "completed" and ended.id not in waiting.unfinished:
+                    self._read_ahead(name, ended)
+
+    def _read_ahead(self, waiter: JobId, ended: Job) -> None:
+        """An analysis then waits only for the listings of its last members."""
+        specs, stored = self._context.tables.specs, self._replication.stored
+        if ended.output and ended.id in self._waiting[waiter].givers:
+            source = Source(ended.id, stored(ended.output), "", "", stored(specs[ended.id].inputs))
+            self._context.instruct(ReadAhead(source))
 
     def _sites_with_parts(self, name: JobId) -> list[str]:
         """The sites that hold most of the data come first, so that the least is copied."""

@@ -80,6 +80,13 @@ class Source:
 
 
 @dataclass(slots=True)
+class ReadAhead:
+    """A later GatherInputs will have this source. It only saves time, and is not answered."""
+
+    source: Source
+
+
+@dataclass(slots=True)
 class GatherInputs:
     """Stores a tree of the job's inputs and the sources' files. Answered by `Coordinator.gathered`."""
 
@@ -138,7 +145,7 @@ class Log:
 
 Instruction = (
     SendOrders | MakeDurable | CallOff | ProbeStorage | Collect | AnnounceHalt | GatherInputs | AnswerSubmission
-    | DeliverFiles | SlimOutput | Resign | Log
+    | ReadAhead | DeliverFiles | SlimOutput | Resign | Log
 )  # fmt: skip
 
 

@@ -12,6 +12,7 @@ import contextlib
 import fcntl
 import hashlib
 import os
+import random
 import tempfile
 import time
 from collections.abc import Iterator, Sequence
@@ -25,6 +26,7 @@ from towline.pilot.image.records import CannotRestore, NameInUse
 from towline.pilot.process.node_objects import NOTES, SHARED_MEMORY_DIR, NodeObjects
 
 _BEGUN = "begun"  # a link whose text is the epoch
+_MOST_TIDIED = 8
 _LOCK_TRIES, _LOCK_RETRY_S = 500, 0.002
 
 
@@ -74,11 +76,17 @@ class SharedMemoryNames:
             if lock is not None:
                 os.close(lock)
 
-    def _owners(self) -> dict[bytes, _Owner]:
-        """Also removes the directories of dead incarnations that own nothing."""
+    def _owners(self, *, is_needed: bool = True) -> dict[bytes, _Owner]:
+        """Also removes the directories of dead incarnations that own nothing.
+
+        Unless the answer `is_needed`, it does only that, to a few. Otherwise each of a node's hundreds of small jobs
+        would look at all the others, and one at a time.
+        """
+        names = os.listdir(self._all)
+        names = names if is_needed else random.sample(names, min(len(names), _MOST_TIDIED))
         owners: dict[bytes, _Owner] = {}
         dead = set()
-        for directory in self._all.iterdir():
+        for directory in map(self._all.joinpath, names):
             with contextlib.suppress(FileNotFoundError):
                 if (lock := try_lock(directory)) is not None:
                     os.close(lock)
@@ -92,7 +100,7 @@ class SharedMemoryNames:
                             owners[path] = owner
         for directory in dead - {owner.directory for owner in owners.values()}:
             remove_tree(directory)
-        return owners
+        return owners if is_needed else {}
 
     def _is_predecessor(self, owner: _Owner) -> bool:
         with contextlib.suppress(FileNotFoundError):
@@ -133,7 +141,8 @@ class SharedMemoryNames:
         if self._has_begun:
             return
         with self._turn():
-            self._check(owners := self._owners())
+            has_predecessor = sum(name.startswith(self._job) for name in os.listdir(self._all)) > 1
+            self._check(owners := self._owners(is_needed=has_predecessor or bool(self._restored)))
             wanted = {path for file in self._restored for path in file.paths}
             for path, owner in owners.items():
                 if self._is_predecessor(owner) or (path in wanted and not owner.is_alive):
@@ -154,7 +163,7 @@ class SharedMemoryNames:
             return
         self._has_begun = self._is_closed = True
         with self._turn():
-            for path, owner in self._owners().items():
+            for path, owner in self._owners(is_needed=bool(self._objects.made())).items():
                 if owner.directory == self._own:
                     _remove(self._on_node(path), owner.note)
             remove_tree(self._own)
