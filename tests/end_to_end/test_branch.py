@@ -64,8 +64,8 @@ def test_members_go_on_with_their_own_files_beside_their_parent_and_after_it(lab
 def test_a_change_that_can_have_no_effect_is_refused_or_fails_the_member(client, spin_up, tmp_path):
     for name in ("params", "table"):
         (tmp_path / "in" / name).write_text("{member}\n")
-    ways = "1) ;; 2) echo own >params; cat params ;; 3) cat params; rm params ;; esac"
-    rest = "touch did; until [ -e end ]; do sleep 0.05; done"
+    ways = "1) ;; 2) echo own >params; read own <params ;; 3) cat params; rm params ;; esac"
+    rest = "touch did; until [ -e end ]; do sleep 0.05; done; [ x$own = x ] || cat params"
     script = f"cat params >/dev/null; exec 3<table; {GATE}; case $(cat way) in {ways}; {rest}"
     parent = spin_up("-n", 1, "--", "bash", "-c", script)
     for options, text in (

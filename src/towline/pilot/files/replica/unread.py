@@ -1,7 +1,7 @@
 """Knows which of a branch's changed files no process of this node has read.
 
 Their content stays in the store until a process asks for it, and that request is the proof. Unlike an access time it
-outlasts the file, and does not come when the job first overwrites the file and then reads its own version.
+outlasts the file, and does not count when the job first overwrites the file and then reads its own version.
 """
 
 import contextlib
@@ -18,12 +18,21 @@ class Unread:
         self._brought: set[int] = set()
 
     def note_asked_for(self, file_id: int) -> None:
-        self.paths.pop(file_id, None)
+        if self._has_branchs_content(file_id):
+            del self.paths[file_id]
 
     def note_brought(self, file_id: int) -> None:
         """Readers need not ask from now on, as when it came for a static program or for `towline cat`."""
-        if file_id in self.paths:
+        if self._has_branchs_content(file_id):
             self._brought.add(file_id)
+
+    def _has_branchs_content(self, file_id: int) -> bool:
+        """A process also asks for its own version: after a restart, or before the proxy has heard of its write."""
+        if file_id not in self.paths:
+            return False
+        self._replica.drain()
+        inode = self._replica.model.inodes.get(file_id)
+        return not (inode and inode.was_emptied)
 
     def remaining(self) -> list[int]:
         self._replica.drain()
