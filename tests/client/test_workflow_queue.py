@@ -1,6 +1,9 @@
 """What workflow tools are told of their jobs, with a scripted coordinator."""
 
+import fcntl
 import os
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import pytest
@@ -24,7 +27,7 @@ class World:
     def __init__(self, top):
         self.top, self.home, self.person = top, SimpleNamespace(path=top), SimpleNamespace(name="ada")
         self.statuses, self.returned, self.notes, self.is_up = {}, [], [], True
-        self.on_return = lambda job: None
+        self.on_return, self.missed = lambda job: None, {}
         self.queue = Queue(self, on_note=self.notes.append)
 
     def add(self, state, **fields):
@@ -54,6 +57,9 @@ class World:
         set_aside = self.on_return(job) or []
         self.returned.append(job.id)
         return SimpleNamespace(notes=[], set_aside=set_aside)
+
+    def missed_inputs(self, jobs, **_):
+        return self.missed
 
     def cat(self, id, path):
         return [TASKS_LINES]
@@ -140,7 +146,7 @@ def test_files_that_never_come_back_end_the_job(world):
     world.on_return = failing(Refusal("both copies are lost", "lost"))
     assert world("sacct -n -j 1 -o State") == "FAILED"
     world.on_return = failing(Refusal("the disk is full"), "2")
-    assert world("scancel 2") == "" and world.states == "FAILED COMPLETING"
+    assert world.states == "FAILED COMPLETING"
     assert world("scancel 2") == "" and world.states == "FAILED CANCELLED"
 
 
@@ -153,6 +159,50 @@ def test_a_cancelled_jobs_files_come_back_at_once_or_never(world):
         world("scancel 2")
     world.on_return = lambda _: None
     assert world.states == "CANCELLED CANCELLED" and world.returned == ["1"]
+
+
+def test_what_scancel_could_not_bring_back_does_not_come_later(world):
+    world.add("completed")
+    world.on_return = failing(ConnectionError("no store answers"))
+    world("scancel 1")
+    world.on_return = lambda _: None
+    assert world.states == "CANCELLED" and not world.returned and "towline fetch" in world.notes[-1]
+
+
+def test_scancel_waits_for_a_poll_that_is_bringing_files_back(world, monkeypatch):
+    world.add("completed")
+    is_returning, may_go_on, lock = threading.Event(), threading.Event(), fcntl.fcntl
+
+    def locking(file, command, *more):
+        if command == fcntl.F_OFD_SETLKW:
+            may_go_on.set()
+        return lock(file, command, *more)
+
+    monkeypatch.setattr(fcntl, "fcntl", locking)
+    world.on_return = lambda _: is_returning.set() or not may_go_on.wait()
+    with ThreadPoolExecutor() as pool:
+        pool.submit(world, "squeue").add_done_callback(lambda _: is_returning.set())
+        try:
+            is_returning.wait()
+            world("scancel 1")
+            assert world.returned == ["1"]
+        finally:
+            may_go_on.set()
+
+
+def test_afterok_goes_by_the_state_that_tools_are_told(world):
+    world.add("completed")
+    world.add("completed", follows=["1"], must_complete=["1"]), world.add("completed", follows=["1"])
+    world.on_return = lambda job: [world.top / "sum.yours"] * (job.id == "1")
+    assert world.states == "FAILED FAILED COMPLETED"
+
+
+def test_a_job_that_has_missed_a_late_file_says_so(world):
+    for job in (world.add("completed"), world.add("completed"), world.add("completed", has_all_inputs=True)):
+        job.input_path = str(world.top)
+    world.missed = {"1": [world.top / "obs"], "2": [world.top / "member7/abort"], "3": [world.top / "obs"]}
+    assert world.states == "FAILED COMPLETED COMPLETED"
+    assert len(world.notes) == 1 and "member7/abort" in world.notes[0]
 
 
 def test_a_job_that_is_polled_late_leaves_a_newer_file_its_name(world):

@@ -52,6 +52,11 @@ def test_a_job_that_would_undo_anothers_change_fails(sh):
     assert "count, which another job or program also wrote" in sh("cat slurm-*.out")
 
 
+def test_a_dependency_does_not_bring_back_what_was_removed_after_the_jobs_end(sh):
+    first = sh("sbatch --parsable --wait --wrap 'touch good.obs bad.obs'")
+    assert sh(f"rm bad.obs; sbatch -Q --wait -d afterok:{first} --wrap 'echo *.obs >used'; cat used") == "good.obs"
+
+
 SESSION = """
 ok=$(sbatch --parsable --wait -p low --mem=100 -t 5 -J tide --wrap 'echo $SLURM_JOB_NAME' -o ok.log)
 bad=$(sbatch --parsable -W -p low --mem=100 -t 5 -J tide -n 2 -N 1 --wrap 'exit 3' -o /dev/null) || echo status $?

@@ -324,12 +324,15 @@ class Client:
         jobs = {job.id: job for job in self._run(find_jobs(self._session, listed(ids))).values()}
         return self._run(putting.put(self._session, list(jobs.values()), paths, to, progress, on_trouble))
 
-    def missed_inputs(self, jobs: Sequence[JobStatus], since: float | None = None) -> dict[JobId, list[Path]]:
+    def missed_inputs(
+        self, jobs: Sequence[JobStatus], since: float | None = None, *, only_new_names: bool = False
+    ) -> dict[JobId, list[Path]]:
         """The files that each job has looked for in vain, though they were in its input directory by then.
 
         Those were made after its submission, or after the Unix time `since`. Only this machine's files are known.
+        A look is known only by its last name, so `only_new_names` leaves out the names that the job has in any folder.
         """
-        return self._run(late_inputs.missed_inputs(self._session, jobs, since))
+        return self._run(late_inputs.missed_inputs(self._session, jobs, since, only_new_names))
 
     def checkpoint(self, ids: Sequence[JobId], on_trouble: OnTrouble | None = None) -> list[JobStatus]:
         """Returns once each job has a committed checkpoint that holds all its work so far.

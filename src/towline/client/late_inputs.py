@@ -52,7 +52,9 @@ def _changed_since(top: str, since_ns: int) -> dict[str, int]:
     return {path: time_ns for path, time_ns in changed.items() if time_ns >= since_ns and path not in fetched}
 
 
-async def missed_inputs(session: Session, jobs: Sequence[JobStatus], since: float | None) -> dict[JobId, list[Path]]:
+async def missed_inputs(
+    session: Session, jobs: Sequence[JobStatus], since: float | None, only_new_names: bool = False
+) -> dict[JobId, list[Path]]:
     """Of the jobs whose input directory is on this machine. `since` is a Unix time before their submission."""
     jobs = [job for job in jobs if job.snapshot and job.input_path and job.user == session.network.identity.name]
     since_ns = int(1e9 * (since or min((job.submitted_at for job in jobs), default=0.0)))
@@ -64,7 +66,7 @@ async def missed_inputs(session: Session, jobs: Sequence[JobStatus], since: floa
         from_ns, until_ns = 1e9 * (since or job.submitted_at), 1e9 * (job.ended_at or float("inf"))
         if late := {path: at_ns for path, at_ns in changed[job.input_path].items() if from_ns <= at_ns <= until_ns}:
             with contextlib.suppress(Refusal, StoreError):  # it has been removed, or its data is out of reach
-                missed[job.id] = await _missed_by(session, job, late)
+                missed[job.id] = await _missed_by(session, job, late, only_new_names)
 
     with contextlib.suppress(TimeoutError, ConnectionError):
         async with asyncio.timeout(_PATIENCE_S):
@@ -72,7 +74,7 @@ async def missed_inputs(session: Session, jobs: Sequence[JobStatus], since: floa
     return {job.id: missed[job.id] for job in jobs if missed.get(job.id)}
 
 
-async def _missed_by(session: Session, job: JobStatus, late: dict[str, int]) -> list[Path]:
+async def _missed_by(session: Session, job: JobStatus, late: dict[str, int], only_new_names: bool) -> list[Path]:
     assert job.inputs
     async with open_snapshot(session, job) as (reader, snapshot):
         output = await read_tree(reader, snapshot.files)
@@ -85,4 +87,7 @@ async def _missed_by(session: Session, job: JobStatus, late: dict[str, int]) -> 
     if not paths:
         return []
     had = Namespace(output), Namespace(await read_tree(reader, job.inputs.root))
+    if only_new_names:
+        names = {os.fsdecode(os.path.basename(path)) for each in had for path in each.entries}
+        paths = [path for path in paths if os.path.basename(path) not in names]
     return [Path(path) for path in paths if not any(each.resolve(os.fsencode(path)) in each.entries for each in had)]

@@ -3,7 +3,7 @@
 import os
 import re
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 import msgspec
@@ -42,7 +42,10 @@ class Needs:
         self._follows = request.follows if request else {}
         self._taken = [self._read(text) for text in input_from]
         self.words = [*(fill(str(word), values) for word in needs), *(taken.word for taken in self._taken)]
+        self._plain_words = list(self.words)
         self.words += self._follows
+        # Whether a job has ended in that way, and the input directory is past it. It is then not followed.
+        self.is_settled: Callable[[JobId, Ending], bool] = lambda id, ending: False
 
     @property
     def id(self) -> str:
@@ -76,8 +79,9 @@ class Needs:
                 each.id: ending for word, ending in self._follows.items() for each in _meant(word, jobs[word], own)
             }
             namesakes = _namesakes(spec, own) if self.is_singleton else []
-            spec.queue.follows = dict.fromkeys(namesakes, _ANY) | spec.queue.follows
-        named = (job.id for word in self.words for job in jobs[word])
+            follows = dict.fromkeys(namesakes, _ANY) | spec.queue.follows
+            spec.queue.follows = {id: ending for id, ending in follows.items() if not self.is_settled(id, ending)}
+        named = (job.id for word in self._plain_words for job in jobs[word])
         spec.needs = list(dict.fromkeys((*named, *(spec.queue.follows if spec.queue else ()))))
         spec.input_from = []
         for taken in self._taken:

@@ -12,4 +12,5 @@ Rules:
 - Only the coordinator's own answer ends a job. Without one, a job keeps the state that it had.
 - Whatever comes before the ledger's entry may be repeated, so a poll may be killed at any moment.
 - A job's files come back after those of the jobs that it follows.
+- Nothing of a job comes back once `scancel` has returned.
 """

@@ -5,7 +5,7 @@ import fcntl
 import os
 import struct
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import msgspec
@@ -28,6 +28,8 @@ class Entry(Record, kw_only=True):
     directory: str  # to which its files come back
     submitted_at: float
     follows: list[JobId] = []
+    must_complete: list[JobId] = []  # those of them that it follows with `afterok`
+    has_all_inputs: bool = False  # its tool submits a job only once they are there
     status_file: str = ""  # Cylc's, within `directory`
     state: str = "PENDING"  # as Slurm names it
     reason: str = ""
@@ -72,26 +74,23 @@ class Ledger:
 
     def changing(self, id: JobId) -> contextlib.AbstractContextManager[bool]:
         """Locks one job, and yields False if another process is at work on it."""
-        return self._locked(fcntl.F_OFD_SETLK, fcntl.F_WRLCK, int(id), 1)
+        return self._locked(fcntl.F_OFD_SETLK, fcntl.F_WRLCK, [int(id)], 1)
+
+    def taking_over(self, ids: Iterable[JobId]) -> contextlib.AbstractContextManager[bool]:
+        """Waits until no other process is at work on these jobs, and locks them."""
+        return self._locked(fcntl.F_OFD_SETLKW, fcntl.F_WRLCK, map(int, ids), 1)
 
     def holding_still(self) -> contextlib.AbstractContextManager[bool]:
         """Waits until no job's files are on their way back, and keeps it so."""
-        return self._locked(fcntl.F_OFD_SETLKW, fcntl.F_RDLCK, 0, 0)
-
-    def cancelling(self) -> contextlib.AbstractContextManager[bool]:
-        return self._locked(fcntl.F_OFD_SETLKW, fcntl.F_RDLCK, 0, 0, "cancelling")
-
-    def is_anyone_cancelling(self) -> bool:
-        with (self._path / "cancelling").open("ab") as file:
-            other = fcntl.fcntl(file, fcntl.F_OFD_GETLK, _LOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0))
-        return bool(_LOCK.unpack(other)[0] != fcntl.F_UNLCK)
+        return self._locked(fcntl.F_OFD_SETLKW, fcntl.F_RDLCK, [0], 0)
 
     @contextlib.contextmanager
-    def _locked(self, command: int, kind: int, start: int, length: int, name: str = "locks") -> Iterator[bool]:
-        with (self._path / name).open("a+b") as file:
+    def _locked(self, command: int, kind: int, starts: Iterable[int], length: int) -> Iterator[bool]:
+        with (self._path / "locks").open("a+b") as file:
             is_locked = False
             with contextlib.suppress(BlockingIOError, PermissionError):
-                fcntl.fcntl(file, command, _LOCK.pack(kind, os.SEEK_SET, start, length, 0))
+                for start in sorted(starts):
+                    fcntl.fcntl(file, command, _LOCK.pack(kind, os.SEEK_SET, start, length, 0))
                 is_locked = True
             yield is_locked
 

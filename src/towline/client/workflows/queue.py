@@ -6,7 +6,7 @@ import getpass
 import os
 import re
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -20,12 +20,14 @@ from towline.client.workflows.submitting import Submitted, read_call
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.jobs import ENDED, JobStatus
 from towline.protocol.queue_calls import caller_of
+from towline.protocol.queue_job import Ending
 from towline.protocol.software import KNOWN_CACHE
 from towline.store.tree_in import CHANGED
 
 _SET_ASIDE = re.compile(r"(.*)\.yours\d*", re.DOTALL)
 _FOR_GOOD = ("lost", "missed_link")  # the refusals of a fetch that no later one would overcome
 _NOT_BACK = "its files were not brought back. `towline fetch` gets them"
+_MADE_LATE = "in vain, since that was made after its submission. Make it first, or in a job that this one follows"
 _CLOCK_TICK_NS = 20_000_000  # by which a file's times may lag
 
 
@@ -41,7 +43,10 @@ class Queue:
     def submit(self, words: Sequence[str]) -> list[Entry]:
         """`words` are the arguments of `sbatch`."""
         self.ledger.forget_old_jobs()
+        is_settled = functools.cache(self._is_settled)
         with read_call(words, self._own_options, self._client.home.deployment) as call:
+            for needs in filter(None, (member.needs for member in call.members)):
+                needs.is_settled = is_settled
             # A file that is half back would pass for the user's, and hide the version of the job that is followed.
             ids = self._send(call, holds_still=bool(call.members[0].needs))
         entries, now_at = [], time.time()
@@ -51,7 +56,8 @@ class Queue:
             spec.queue.array_id = "" if spec.member is None else ids[0]
             row = row_of(spec, id, getpass.getuser(), 0.0, now_at) | _ids(spec.queue.array_id or id, spec.member)
             entry = Entry(id=id, row=row, directory=str(member.directory), submitted_at=now_at, follows=spec.needs)
-            entries.append(replace(entry, status_file=call.needs.status_file))
+            entry.must_complete = [each for each, ending in spec.queue.follows.items() if ending == "ok"]
+            entries.append(replace(entry, status_file=call.needs.status_file, has_all_inputs=call.needs.has_all_inputs))
         try:
             for entry in entries:
                 self.ledger.save(entry)
@@ -59,6 +65,12 @@ class Queue:
             self._client.cancel(ids, by_id=True)
             raise
         return entries
+
+    def _is_settled(self, id: JobId, ending: Ending) -> bool:
+        """Taking such a job's changes again would undo what has been removed, renamed or put back since its end."""
+        if not (entry := self.ledger.get(id)) or not entry.has_ended:
+            return False
+        return ending == "any" or (ending == "ok") == (entry.state == "COMPLETED")
 
     def _send(self, call: Submitted, *, holds_still: bool) -> list[JobId]:
         try:
@@ -72,15 +84,7 @@ class Queue:
     def poll(self, is_wanted: Callable[[Entry], bool], ended_since_at: float | None = None) -> list[Entry]:
         """The wanted jobs as they are now, with those that had ended since that time. This brings files back."""
         entries = {entry.id: entry for entry in self.ledger.entries(ended_since_at)}
-        due = {id for id, entry in entries.items() if is_wanted(entry)}
-        for entry in reversed(entries.values()):
-            due.update(entry.follows if entry.id in due else ())
-        asked = [entry for id, entry in entries.items() if id in due and not entry.has_ended]
-        try:
-            while asked:
-                asked = self._update(asked)
-        except (OSError, Refusal) as error:
-            self._note(f"{error}, so jobs are shown as they were last seen")
+        self._refresh(_unended_up_to(list(entries.values()), is_wanted))
         latest = {id: entry if entry.has_ended else self.ledger.get(id) or entry for id, entry in entries.items()}
         latest |= {entry.id: entry for entry in self.ledger.entries() if entry.id not in latest}
         return [entry for entry in latest.values() if is_wanted(entry)]
@@ -95,23 +99,32 @@ class Queue:
         return [self.ledger.get(entry.id) or entry for entry in entries]
 
     def cancel(self, entries: Sequence[Entry]) -> None:
-        """The jobs' files come back now or never, since a tool then clears up after them and asks no more.
-
-        It gives up on those that a poll has failed to bring back.
-        """
+        """The jobs' files come back now or never, since a tool then clears up after them and asks no more."""
         ids, known = {entry.id for entry in entries}, list(self._statuses(entries))
-        with self.ledger.cancelling():
+        due = _unended_up_to(self.ledger.entries(), lambda entry: entry.id in ids)
+        with self.ledger.taking_over(held := ids | {entry.id for entry in due}):
             for id in ids:
-                with self._changing(id) as entry:
-                    if entry and entry.state == "COMPLETING" and entry.reason:
-                        _end(entry, "CANCELLED", _NOT_BACK)
-                    elif entry:
+                with self._changing(id, held) as entry:
+                    if entry:
                         entry.cancel_was_asked = True
             self._client.cancel(known, by_id=True)
-            self.poll(lambda entry: entry.id in ids)
+            self._refresh(due, held)
+            for id in ids:
+                with self._changing(id, held) as entry:
+                    if entry:
+                        _end(entry, "CANCELLED", _NOT_BACK)
+                        self._note(f"job {id} has ended, and {_NOT_BACK}")
 
     def signal(self, entries: Sequence[Entry], number: int) -> None:
         self._client.signal([entry.id for entry in entries], number)
+
+    def _refresh(self, entries: Sequence[Entry], held: Collection[JobId] = ()) -> None:
+        """`held` are the jobs that the caller has locked in order to cancel."""
+        try:
+            while entries:
+                entries = self._update(entries, held)
+        except (OSError, Refusal) as error:
+            self._note(f"{error}, so jobs are shown as they were last seen")
 
     def _statuses(self, entries: Sequence[Entry]) -> dict[JobId, JobStatus]:
         ids = {entry.id for entry in entries}
@@ -119,22 +132,22 @@ class Queue:
         return {job.id: job for job in jobs if job.id in ids}
 
     @contextlib.contextmanager
-    def _changing(self, id: JobId) -> Iterator[Entry | None]:
+    def _changing(self, id: JobId, held: Collection[JobId]) -> Iterator[Entry | None]:
         """Saves what is done to the entry. None if it has ended, or another process is at work on it."""
-        with self.ledger.changing(id) as is_locked:
+        with contextlib.nullcontext(True) if id in held else self.ledger.changing(id) as is_locked:
             before = self.ledger.get(id) if is_locked else None
             entry = replace(before) if before and not before.has_ended else None
             yield entry
             if entry and entry != before:
                 self.ledger.save(entry)
 
-    def _update(self, entries: Sequence[Entry]) -> list[Entry]:
+    def _update(self, entries: Sequence[Entry], held: Collection[JobId]) -> list[Entry]:
         """Returns the jobs that these have submitted."""
         jobs, adopted = self._statuses(entries), list[Entry]()
         first_ended = next((each.id for each in entries if each.id in jobs and jobs[each.id].state in ENDED), "0")
         later_jobs = functools.cache(lambda: [job for job in self._client.jobs(after=first_ended) if job.alias])
         for id in (entry.id for entry in entries):
-            with self._changing(id) as entry:
+            with self._changing(id, held) as entry:
                 if not entry:
                     continue
                 if not (job := jobs.get(id)):
@@ -145,7 +158,7 @@ class Queue:
                 if job.state not in ENDED:
                     entry.reason = job.reason or ""
                     continue
-                if job.state == "cancelled" and entry.cancel_was_asked and not self.ledger.is_anyone_cancelling():
+                if job.state == "cancelled" and entry.cancel_was_asked and id not in held:  # `scancel` was killed
                     _end(entry, "CANCELLED", _NOT_BACK)
                     continue
                 entry.state, entry.reason = "COMPLETING", ""
@@ -173,6 +186,7 @@ class Queue:
     def _try_to_end(self, entry: Entry, job: JobStatus, *, legs_follow: bool) -> None:
         try:
             problem = self._bring_back(entry, job, legs_follow) if job.snapshot else ""
+            problem = problem or (self._what_it_lacked(entry, job) if job.state == "completed" else "")
             state = "FAILED" if problem and job.state == "completed" else job.state.upper()
             if entry.status_file and job.snapshot:
                 path, lines = Path(entry.directory, entry.status_file), self._status_lines(entry)
@@ -183,6 +197,20 @@ class Queue:
         else:
             entry.exit_status = job.exit_status or 0
             _end(entry, state, "; ".join(filter(None, (job.reason, problem))))
+
+    def _what_it_lacked(self, entry: Entry, job: JobStatus) -> str:
+        """Why a job that has completed did not start from what it would have found under Slurm, if so."""
+        for earlier in filter(None, map(self.ledger.get, entry.must_complete)):
+            if earlier.state != "COMPLETED":
+                return f"it was to run only if job {earlier.id} completed, which is {earlier.state}: {earlier.reason}"
+        missed = [] if entry.has_all_inputs else self._client.missed_inputs([job], only_new_names=True).get(job.id, [])
+        for path in missed:
+            if path.parent == Path(job.input_path):
+                return f"it looked for {path} {_MADE_LATE}"
+        if missed:  # it may have meant that name in another folder, as members do
+            _log(entry, doubt := f"job {entry.id} may have looked for {missed[0]} {_MADE_LATE}")
+            self._note(doubt)
+        return ""
 
     def _bring_back(self, entry: Entry, job: JobStatus, legs_follow: bool) -> str:
         """Returns why the directory will never be as on a shared file system, if so."""
@@ -210,6 +238,14 @@ class Queue:
             if refusal.code not in ("no_such_file", "lost"):
                 raise
             return b""
+
+
+def _unended_up_to(entries: Sequence[Entry], is_wanted: Callable[[Entry], bool]) -> list[Entry]:
+    """Of the wanted jobs, and of all that they follow. `entries` are in order of submission."""
+    due = {entry.id for entry in entries if is_wanted(entry)}
+    for entry in reversed(entries):
+        due.update(entry.follows if entry.id in due else ())
+    return [entry for entry in entries if entry.id in due and not entry.has_ended]
 
 
 def _ids(id: str, member: int | None) -> dict[str, str]:

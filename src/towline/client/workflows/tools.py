@@ -31,6 +31,7 @@ class Needs:
     writes: list[str] = field(default_factory=list)
     left_out: list[Path] = field(default_factory=list)  # the tool's own files, which stay behind
     status_file: str = ""
+    has_all_inputs: bool = False  # the tool submits a job only once they are there
 
 
 def needs_of(text: str, script: Path, start: Path) -> Needs:
@@ -65,6 +66,7 @@ def _for_cylc(text: str, script: Path) -> Needs:
         bring=[path for path in cylc if path and os.path.isabs(path) and os.path.exists(path)],
         left_out=[*private, run / "log/scheduler", run / "log/db", run / "log/db-journal", status],
         status_file=str(status.relative_to(run)),
+        has_all_inputs=True,
     )
 
 
@@ -82,6 +84,7 @@ def _for_snakemake(words: list[str], start: Path) -> Needs:
         start,
         bring=[*filter(None, commands), *sources],
         writes=[path for path in written if os.path.isdir(path) and not _is_within(Path(path), start)],
+        has_all_inputs=True,
     )
 
 
