@@ -45,7 +45,7 @@ Together these would gain about 2.3 s, which meets neither target. The two large
 
 | Change | Result |
 |---|---|
-| The client imports the modules that examine a job only when it submits, and `run` starts its daemons before that | Kept. `run` imports 500 modules first instead of 627, in 0.19 s instead of 0.27 (the best of seven for each module, loaded). `wait` and `status` never import the rest. The ensemble gains nothing. |
+| The client imports the modules that examine a job only when it submits, and `run` starts its daemons before that | Kept. By itself, in six alternating runs on 32 idle cores, `short_jobs hello` fell from 1.29 s (1.19 to 1.37) to 1.14 (1.09 to 1.20). That still misses 1 s. `run` imports 500 modules first instead of 627, in 0.19 s instead of 0.27 (the best of seven for each module, loaded). `wait` and `status` never import the rest. The ensemble gains nothing. |
 | The survey caches the hashes of names, and drops its generators | Dropped: 0.28 core-s against 0.29. The profiler had made those calls look like a third of it. |
 
 ## Seen, and left
