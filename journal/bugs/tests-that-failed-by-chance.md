@@ -8,4 +8,4 @@ Those that were the product's have their own files, such as [equal-writes-use-up
 | `store/test_bytes_read.py` | A site read 20 chunks for 16. The first guess, the scrub, was wrong: the index showed that it had not begun. With a lease of 1 s, a stall makes a request look overdue, and its chunks are read again. That is inferred from the code. | The reads are counted under a lease of 60 s. A restart, not a sleep, makes the checks old. |
 | `pilot/test_random_scripts.py` | Slurm's own `srun -i in.%t` hung, in the run that gives the expected answer. | A second run for Slurm was tried first, but under load it hung in 9 of 14 calls. Under Slurm each task now opens that file itself. Towline's side is unchanged. |
 | `network/test_verbs.py` | One guest of about 25 was still spinning after half an hour, though nearly every wait inside it has a limit. Its console was lost, since pytest's limit came first. The suspect is qemu 7.2's emulation with several threads; that is not proved. | One thread, which takes 155 s for 130. The guest's limit now comes first, so the next hang will show its console. |
-| `pilot/test_churn.py`, NetPIPE in `fabric/test_through_proxies.py` | Each ran out of its 90 s once, at a load of 112 on 32 cores. | None. NetPIPE takes 24 s at a load of 50 and up to 88 above it. |
+| `pilot/test_churn.py`, NetPIPE in `fabric/test_through_proxies.py` | Each ran out of its 90 s at a load of 112 on 32 cores, and NetPIPE also at 60, after its first three sizes of 29 had taken 40 s. | None. NetPIPE takes 24 s at a load of 50 and up to 88 above it. |

@@ -11,6 +11,7 @@ import pytest
 
 from tests.support.command import towline  # noqa: F401
 from tests.support.lab import wait_until
+from towline.embedded import describe_local
 from towline.host import supervisor
 from towline.host.home import Home
 from towline.host.threads import ThreadPool
@@ -93,6 +94,7 @@ async def test_work_that_finds_no_thread_runs_once_when_there_is_one(monkeypatch
     ],
 )
 def test_a_daemon_exits_when_any_part_of_it_fails(tmp_path, start):
+    describe_local(tmp_path, ["a"])
     command = [sys.executable, "-c", FAILING_DAEMON.format(start), "--home", tmp_path, "--site", "a"]
     ended = subprocess.run(command, capture_output=True, text=True, timeout=100)
     assert ended.returncode == 1 and "the cause" in ended.stderr
