@@ -99,6 +99,34 @@ It ends with a hindcast of 75 h that is submitted after five. With slower steps,
 | One and a half moves | 1 to 6 | 86.3 |
 | Not kept: it changes pilots ahead of other users' jobs. Its reservation already wins the slots back | 1 to 6 | 86.2 |
 
+### Where the last hindcast's time goes
+
+On seeds 1 to 10 the trace takes 86.6 h, and a hindcast ends last on each. So this is the account of that hindcast, and not of the six-hourly cycles.
+
+| Cause | Mean hours |
+|---|---|
+| Copies, which promise 4 requires | 1.8 |
+| The wait for its first slots | 1.7 |
+| Slower steps | 1.5 |
+| Later waits for slots; cuts; restores; output | 0.3 each |
+| Redone work, and links' queues | 0.3 together |
+
+The first wait is the largest part that is the policy's own. On seeds 5 and 6 it was the same 2.3 h for five of the six last hindcasts. `make_room` lets a job wait for two moves before it takes
+a turn from a shorter one, in case pilots are on their way, and before the first copy a move's time is only a guess. The wrong guess was that removing this wait would gain most of its 1.7 h.
+
+Each row adds to the one above it. The errors are standard errors of the differences, seed by seed.
+
+| Tried on seeds 1 to 10, and not kept | Makespan | Range | Gain | First wait; later waits | Goodput | Mean completion |
+|---|---|---|---|---|---|---|
+| None | 86.6 | 83.8 to 89.6 | | 1.7; 0.3 | 0.880 | 1.13 |
+| A dear job that will end last takes its first turn at once | 86.1 | 84.3 to 87.7 | 0.5 ± 0.4 | 0.1; 1.0 | 0.877 | 1.09 |
+| It does so whenever it lacks only slots | 85.9 | 85.0 to 88.8 | 0.6 ± 0.5 | 0.3; 1.1 | 0.873 | 1.10 |
+| Jobs of one width whose estimates are within 25% are compared by those estimates ([patch](alternatives/turns-without-waiting.patch)) | 85.7 | 84.5 to 88.2 | 0.8 ± 0.5 | 0.5; 1.4 | 0.877 | 1.10 |
+
+The first wait goes, but about half of it or more comes back later. Until Kestrel's pilots start, nine hindcasts share five places, and four of them would end within an hour of each other.
+With the first rule, the last hindcast of three seeds was one that had given its turn to another of those four. No gain is twice its error and none reaches 85 h, so these were not run on other traces or on seeds 11 to 15.
+The last row is worth trying on forty seeds.
+
 ## What is left
 
 The mean member of `heavy` loses 7 h to copies, which promise 4 requires, and 5 in their queues, mostly at Marlin. A crash at Petrel while its storage is down still costs up to 20 h, in about one tuning run of four.
@@ -110,4 +138,5 @@ capped sites gave 59.9 to 63.7, and later departures changed nothing.
 
 The simulator's profile is flat. Recounting roomy stores less often, and not retrying blocked periodic copies, took about a fifth off `heavy`. `mixed` still takes 11 minutes.
 
-`fragmented` may have lost a little: 101.0 h against 99.3 before these changes on seeds 11 to 15, a difference of 1.7 with a standard error of 1.0. Seeds 1 to 3 give 99.2. No cause was looked for.
+`fragmented` seemed to have lost a little: 101.0 h against 99.3 before these changes on seeds 11 to 15, a difference of 1.7 with a standard error of 1.0.
+Seeds 1 to 10 do not bear that out: 99.6 h (96.8 to 103.7) against 99.5 (95.4 to 105.5) at `eda2cb8`, a difference of 0.05 with a standard error of 1.3. A loss of an hour or two would still hide in that.
