@@ -67,6 +67,7 @@ from towline.protocol.steps import Step, planned_steps
 
 log = logging.getLogger(__name__)
 
+_PROCESSOR_TIME_FIELDS = range(14, 18)  # of /proc/PID/stat: a process's own, and that of its ended children
 _THREADS = 64  # they mostly wait for a rank
 _STILL_IN_BACKGROUND = (
     "a process that `before` left in the background has held the step's output for {:.0f} s, and the ranks"
@@ -104,6 +105,14 @@ def _fds(stdio: Stdio) -> list[int]:
 
 def _identities(stdio: Stdio) -> list[Identity]:
     return [identity(os.fstat(fd)) for fd in _fds(stdio)]
+
+
+def _work_ticks(top: int) -> int:
+    ticks = 0
+    for pid in _with_offspring([top]):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            ticks += sum(map(procfs.stat(pid).field, _PROCESSOR_TIME_FIELDS))
+    return ticks
 
 
 def _with_offspring(pids: Iterable[int]) -> list[int]:
@@ -483,7 +492,7 @@ class Processes:
             incarnation = self._context.launch.incarnation
             facts = {"job": incarnation.job, "epoch": incarnation.epoch, "threads": error.threads}
             log.warning("on %s, %s", socket.gethostname(), error, extra=facts)
-            if is_worn_out := self._patience.is_worn_out_by(error):
+            if is_worn_out := self._patience.is_worn_out_by(error, _work_ticks(error.pid)):
                 self._context.break_off(str(error))
             if is_worn_out or isinstance(error, StandsStill):
                 raise

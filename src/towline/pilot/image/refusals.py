@@ -56,7 +56,7 @@ class Patience:
         self._is_in_step = False
         self._failures = self._standstills = 0
         self._since_s = 0.0
-        self._unparked_since_s: dict[int, float] = {}  # by process id
+        self._unparked: dict[int, tuple[int, float]] = {}  # by process id: its work, and since when that has stood
         self._on_trial_until_s = math.inf if repeats >= RESTARTS_IN_VAIN else -math.inf
 
     def step_started(self) -> None:
@@ -70,11 +70,17 @@ class Patience:
         self._failures = self._standstills = 0
 
     def all_have_parked(self) -> None:
-        self._unparked_since_s.clear()
+        self._unparked.clear()
 
-    def is_worn_out_by(self, error: DidNotStop) -> bool:
-        """Whatever keeps a process from parking, the job restarts in the end."""
-        since_s = self._unparked_since_s.setdefault(error.pid, now_s())
+    def is_worn_out_by(self, error: DidNotStop, work_ticks: int) -> bool:
+        """The job restarts in the end if a process neither parks nor works. One that works may yet finish.
+
+        `work_ticks` is the processor time that the process and its offspring have used.
+        """
+        earlier_ticks, since_s = self._unparked.get(error.pid, (None, 0.0))
+        if work_ticks != earlier_ticks:
+            since_s = now_s()
+            self._unparked[error.pid] = work_ticks, since_s
         is_still = isinstance(error, StandsStill) and self.is_worn_out_by_standstill()
         return is_still or now_s() - since_s > UNPARKED_LIMIT_S
 
