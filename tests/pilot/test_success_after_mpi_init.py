@@ -173,6 +173,12 @@ async def test_the_last_step_decides(rig, inputs):
     await assert_only_the_model_decides(rig, inputs, in_logs, scripts, ranks=2, batch=True)
 
 
+async def test_a_last_step_that_shows_the_logs_does_not_hide_a_failed_leg(rig, inputs):
+    script = "srun ./model 'NORMAL END' > leg.1; srun ./model WORDS > leg.2; srun cat leg.1 leg.2 | tee log"
+    for check in PRINTED, IN_LOG:
+        await assert_only_the_model_decides(rig, inputs, check, [script], batch=True)
+
+
 async def test_tools_may_follow_a_model_that_the_check_names(rig, inputs):
     legs = "LOG=log srun ./model 'NORMAL END'; LOG=log srun ./model WORDS; srun -n 1 cat last >> log; srun true"
     named = SuccessCheck(text="NORMAL END", file="log", step="model")

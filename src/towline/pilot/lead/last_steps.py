@@ -1,7 +1,8 @@
 """In a batch script of several steps, the last step must itself give the success text. This touches nothing.
 
 Nothing tells a model's failed last leg from a tool that follows the model, so no step is taken for a tool. The user
-can leave steps out, with `SuccessCheck.step`.
+can leave steps out, with `SuccessCheck.step`. A last step without MPI may only be showing the logs of the steps before
+it, so if several of those had MPI, then the last of them must give the text too.
 """
 
 from collections.abc import Iterable
@@ -60,12 +61,18 @@ class StepWords(Record):
             self.others_printed |= process not in self.in_model
 
 
-class LastSteps(Record):
+class LastSteps(Record, omit_defaults=True):
     """The step that the script launched last, and those that had not ended by then."""
 
     launches: int = 0
     unended: dict[int, str] = {}  # their names, by place
     ended: list[StepWords] = []
+    models: list[StepWords] = []  # the last two steps to end that had MPI
+
+    @property
+    def deciding(self) -> list[StepWords]:
+        """The ended steps that must each give the text."""
+        return self.ended if any(each.has_model for each in self.ended) else self.models[1:] + self.ended
 
     @property
     def model_printed(self) -> bool:
@@ -84,3 +91,5 @@ class LastSteps(Record):
         words.finish()
         del self.unended[words.place]
         self.ended.append(words)
+        if words.has_model:
+            self.models = [*self.models[-1:], words]

@@ -65,12 +65,14 @@ async def _search_last_steps(check: SuccessCheck, last: LastSteps, nodes: Gang) 
     """Returns what is wrong, if one of them has not given the text."""
     paths = await _matches(check.file, nodes) if check.file else []
     silent = {
-        each.place: each.name for each in last.ended if not (each.has_printed or await _wrote(each, paths, nodes))
+        each.place: each.name for each in last.deciding if not (each.has_printed or await _wrote(each, paths, nodes))
     }
     if not (silent := silent | last.unended):
         return None
     place, name = max(silent.items())
     remedy = "If that step is not the model, name the model's program in --success-step"
+    if place not in {*last.unended, *(each.place for each in last.ended)}:
+        return f"its last step with MPI, {name} (number {place}), did not itself give {check.text!r}. {remedy}"
     if len(last.ended) + len(last.unended) == 1:
         return f"its last step, {name} (number {place}), did not itself give {check.text!r}. {remedy}"
     return (
