@@ -92,8 +92,8 @@ def test_no_search_of_another_users_finds_the_token(shared, busybox):
     told += [bob.try_to("cat", job, "input"), bob.try_to("fetch", job, "got")]
     told += [bob.try_to("run", "-n", 1, "--input-from", "1:*", "--", "cat", "input")]
     assert all("no job" in text for text in told), told
-    told += [bob.try_to(*words, "--json") for words in (["status"], ["pilots"], ["sites"], ["usage"])]
-    told = [text.replace(f"shm/{token}", "") for text in told]  # his own job printed that path, which he gave it
+    told += [bob.try_to(*words, "--json") for words in (["pilots"], ["sites"], ["usage"])]
+    told.append(bob.try_to("status", "--json").replace(f"shm/{token}", ""))  # his own job printed the path he gave it
     assert not any(token in text or '"ann"' in text for text in told)
     ann("cancel", job)
 
