@@ -14,6 +14,7 @@ It is what [the trials of the profile](next-leg-reads-no-profile.md) neither lea
 | A branch for an entry of a search path, as in `case $PATH in *intel*)` | Refusing every change of `PATH` would stop most chains. So one more trial puts all the words of the profile's conditions in the list. Only if another variable then differs is a change refused. |
 | csh shows no trace, since it takes no option beside `-l` | It does under the name `-tcsh`, which makes it a login shell too. |
 | The profile hides its stderr | bash traces to a descriptor of its own. For other shells, each variable in a sourced file that did not show counts as compared. |
+| Arithmetic, `${X/a/b}`, a search of `env`, or code after `set +x` | No mark shows there, so these were silently wrong at first. A script's variable that such code names counts as compared. |
 | The caller has unloaded modules that the profile loads | The new script must unload too, itself or by a file that it sources. Otherwise the call is refused. |
 
 **Checked against the real tools.** A profile that sets up Lmod or Environment Modules and loads a module, with and without a guard, and four self-resubmitting scripts with `module purge`, `load` and `swap`: 16 chains. The variables after
@@ -22,7 +23,7 @@ One was refused: its script also assigns `LD_LIBRARY_PATH`, which Lmod reorders 
 
 **A wrong guess.** That last refusal comes from Lmod's `__LMOD_REF_COUNT_*`, so I left those variables out. The second leg then had the default module's folder in `LD_LIBRARY_PATH` without Lmod knowing of it, and `module purge` left it there.
 
-**What no trace shows.** A program that the profile runs can read a variable that the profile's code never names. If a script assigns that variable, the trials by halving find it. The module system's own state is left to a
+**What no trace shows.** A program that the profile runs can read a variable that the profile's code never names. If a script assigns that variable, the trials by halving find it, [unless only one value matters](profiles-program-reads-a-variable.md). The module system's own state is left to a
 script that calls `module` itself.
 
 | Rejected, by reasoning | Why |

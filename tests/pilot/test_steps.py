@@ -311,7 +311,7 @@ async def test_many_steps_leave_nothing_behind(two_sites, tmp_path):
         parts = msgspec.msgpack.decode(await reader.get_manifest(checkpoint.root), type=Snapshot).parts
         assert (await read_nodes(reader, parts["images"])).manifests.keys() == {0}
         steps = await saved_steps.read(parts.pop(saved_steps.PART), reader, leads=True)
-        assert parts.keys() == {"files", "images"} and not steps.running and len(steps.records) < 60  # only counts
+        assert parts.keys() == {"files", "images"} and not steps.running and len(steps.records) < 50  # only their count
         tops = [Path(node.joins[0].info.endpoint.address.removeprefix("unix:")).parent for node in nodes]
         files = sum(len(list(top.glob("*/*"))) for top in tops)
         counts.append((files, sum(len(os.listdir(f"/proc/{node.process.pid}/fd")) for node in nodes)))

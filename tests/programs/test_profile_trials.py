@@ -122,6 +122,23 @@ def test_so_is_a_branch_for_an_entry_of_a_search_path(tmp_path, text):
     assert both(tmp_path, text, "module load cc", {"CPATH": "/opt/intel/include"}) == ("refused", "ifx")
 
 
+@pytest.mark.parametrize(
+    "text",
+    [
+        "(( MODE )) && export OUT=less",
+        "export OUT=$((2 * MODE))",
+        "export OUT=${MODE/1/one}",
+        "env | grep -q ^MODE=1 && export OUT=less",
+        """export OUT=$(awk 'BEGIN { print ENVIRON["MODE"] == 1 }')""",
+        'set +x; [ "$MODE" = 1 ] && export OUT=less',
+        'set +x\ntrue\n[ "$MODE" = 1 ] && export OUT=less',
+    ],
+)
+def test_so_is_a_use_that_leaves_no_mark_in_the_trace(tmp_path, text):
+    ours, real = both(tmp_path, text, "export MODE=$1", {"MODE": "1"})
+    assert ours == "refused" and real
+
+
 def test_a_chain_from_a_bare_shell_passes_the_profile_its_own_results(tmp_path):
     (tmp_path / "in").mkdir()
     (tmp_path / ".profile").write_text("""

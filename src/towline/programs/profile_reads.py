@@ -19,6 +19,10 @@ _PLAIN_TEST = re.compile(r"-[nz] \S+|\S+ [=!]?= (?:''|[xX])?(?!\S)|(?<!\S)(?:''|
 _PATTERN = re.compile(r"(?:^|\bin |;;)\s*([^\s(]+)\)", re.MULTILINE)
 _IN_CONDITION = re.compile(r"(?:/towline-of-|\$\{?)(\w+)")  # `case` is shown unexpanded
 _CASE = re.compile(r"\bcase +\S+ +in\b")  # not every shell traces it
+# Code in which no mark shows: arithmetic, a program that searches its environment, and what follows `set +x`.
+_READS_BY_NAME = re.compile(r"\(\(.*?\)\)|\b(?:printenv|env *\||ENVIRON|environ\b|getenv).*")
+_UNTRACED = re.compile(r"^.*\n\++ set \+x\n(?:(?!\+).*\n)*", re.MULTILINE)
+_EDITED = re.compile(r"\$\{(\w+)[/#%]")  # by a pattern, which may match another value though not the mark
 
 
 @dataclass
@@ -32,6 +36,7 @@ class Reads:
 def reads_of_profile(shell: str, start: Mapping[str, str], suspects: Iterable[str]) -> Reads:
     """Among the `suspects`, and all variables that the profile's code names."""
     reads, names, marked = Reads(), set(suspects), None
+    assigned = frozenset(names)
     while marked != (marked := names - reads.used - {"HOME", "IFS"}):  # a mark may have hidden further code
         marks = {name: f"/towline-of-{name}:{start.get(name) or os.defpath}" for name in marked}
         trace = trace_of_login(shell, {**start, **marks})
@@ -39,6 +44,9 @@ def reads_of_profile(shell: str, start: Mapping[str, str], suspects: Iterable[st
         unshown = "\n".join(code for code in sourced if code[:100] not in trace)  # its stderr went elsewhere
         code, conditions = f"{trace}\n{unshown}", _CONDITION.findall(trace.replace("\\", ""))
         reads.words.update(re.findall(r"[\w./+-]+", " ".join([*conditions, *_PATTERN.findall(code)])))
+        by_name = assigned.intersection(re.findall(r"\w+", " ".join(_READS_BY_NAME.findall(code))))
+        conditions += [*_UNTRACED.findall(trace), *(f"${name}" for name in by_name)]
+        reads.compared |= assigned.intersection(_EDITED.findall(code))
         if not shell.endswith("bash"):
             conditions += [unshown, *_CASE.findall(trace)]
         reads.tested |= names.intersection(_IN_CONDITION.findall("\n".join(conditions)))
