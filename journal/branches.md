@@ -51,8 +51,8 @@ model's, since scripts do copy namelists into run directories. One in `after` do
 ## `--needs-at-least`
 
 The job is gathered as if it had never named those that did not complete. One trap: an earlier cycle's `m7/restart.nc` in the input directory used to be replaced, and would now
-pass for member 7's. The job fails if an input matches a pattern and directory that only missing jobs have. Where all members share one directory and pattern, nothing
-tells which names member 7 would have written, so a stale file there is not caught.
+pass for member 7's. The job fails if a file that no completed job wrote matches a missing job's pattern and directory: see
+[the bug](bugs/stale-file-passes-for-a-missing-member.md).
 
 ## Tests
 

@@ -71,6 +71,30 @@ def test_an_analysis_does_without_a_member_that_blew_up(user):
         assert text in user("submit", "-n", 1, *options, "--needs-at-least", 2, "--", "true", status=1).stderr
 
 
+@pytest.mark.parametrize("members_have_it", [False, True])
+def test_no_stale_file_stands_in_for_a_member_where_all_share_a_directory(user, members_have_it):
+    def leave_last_cycles_files():
+        for number in (1, 2):
+            (user.cwd / f"state.{number}").write_text("0\n")
+
+    if members_have_it:
+        leave_last_cycles_files()
+    members = submit(user, "test {member} != 2; echo 0 > state.{member}; echo 1 > new.{member}", "--array", "1-2")
+    leave_last_cycles_files()
+    options, both = ("--needs-at-least", 1, "--input-from"), "-".join(members)
+    [job] = submit(user, "cat state.*", *options, f"{both}:state.*")
+    assert "the input state.2 would pass for its output" in user("wait", job, status=1).stderr
+    assert output_of(user, "cat new.*", *options, f"{both}:new.*", "--input-from", f"{both}:state.1") == "1\n"
+
+
+def test_an_analysis_is_not_run_again_beside_a_member_that_it_would_ignore(user):
+    members = submit(user, "test {member} != 2", "--array", "1-2")
+    [job] = submit(user, "false", "--needs", "-".join(members), "--needs-at-least", 1)
+    user("wait", job, status=1)
+    assert f"did without job {members[1]}" in user("rerun", "--failed", *members, job, status=1).stderr
+    user("wait", *user("rerun", job).stdout.split(), status=1)
+
+
 def test_jobs_that_are_run_again_together_wait_for_each_other(user, tmp_path):
     [first] = submit(user, f"test -e {tmp_path}/mended; echo whole > a", "--env", f"TOWLINE_WRITABLE={tmp_path}")
     [second] = submit(user, "cat a", "--input-from", f"{first}:a")

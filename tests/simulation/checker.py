@@ -202,7 +202,7 @@ class Checker:
                 elif self._world.events.excuses_failure(job) or self._has_too_long_a_step(job, spec):
                     pass
                 elif excuses_failure(self._world, job, spec):
-                    continue
+                    require(job.branch_point or not job.incarnation, f"job {name} ran with too few of those it needs")
                 elif not (isinstance(job.state.cause, DataDestroyed) and self._stores.was_destroyed(spec.inputs)):
                     is_own = isinstance(job.state.cause, Failure) and job.state.exit_status == 1
                     require(fails_at >= 0 and is_own, f"job {name} failed: {job.state}")

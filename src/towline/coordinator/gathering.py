@@ -113,7 +113,8 @@ class Gathering:
 
     async def _gather(self, store: StoreClient, order: GatherInputs) -> Stored:
         read = _files_of if order.is_an_output else read_tree
-        join = await asyncio.to_thread(Join, await read(store.reader(order.inputs.sites), order.inputs.root))
+        own = await read(store.reader(order.inputs.sites), order.inputs.root)
+        join = await asyncio.to_thread(Join, own, lacks_givers=bool(order.absent))
         trees = [order.inputs, *(tree for source in order.sources for tree in (source.output, source.inputs))]
         holders = dict.fromkeys(tuple(tree.sites) for tree in trees if tree.sites)
         content = StoredContent([store.reader(sites) for sites in holders])

@@ -7,7 +7,7 @@ the same path and content, and ended without it. A filled template counts with t
 import functools
 import os
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 
 import msgspec
@@ -80,6 +80,17 @@ class Output:
             return _looks_the_same(sent, self.files.entries[os.path.join(self.files.directory, entry.path)])
         return self.is_as_submitted(entry) or (is_filled and self.is_filled_template(entry))
 
+    def has_written(self, path: bytes, entry: Named) -> bool:
+        """Whether the job made or changed it, and does not merely pass on what it was submitted with or given."""
+        before, _ = self._before
+        if not isinstance(entry, File):
+            return self.knows_inputs  # a link stays one only if its target is taken too
+        old = before.entries.get(before.resolve(before.place_of(path)))
+        is_same = isinstance(old, File) and all(
+            getattr(old, name) == getattr(entry, name) for name in ("size_bytes", "mtime_ns", "extents")
+        )
+        return self.knows_inputs and not is_same and not self.is_filled_template(entry)
+
     def is_filled_template(self, entry: Named) -> bool:
         """One whose content the job has left alone."""
         return self._sent(entry) is not None and self._own[entry.path][1] and not self.is_rewritten(entry)
@@ -97,7 +108,9 @@ class Output:
 
 
 class Join:
-    def __init__(self, inputs: Tree) -> None:
+    def __init__(self, inputs: Tree, *, lacks_givers: bool = False) -> None:
+        self._lacks_givers = lacks_givers
+        self._written: set[bytes] = set()  # if so, the paths of the files that their givers have written
         self._joined = Namespace(inputs)
         paths, supplied = enumerate(self._joined.entries), set(inputs.supplied)
         self._filled = {path for at, path in paths if at in supplied}  # from templates
@@ -131,6 +144,8 @@ class Join:
                     continue
                 if not (os.path.isabs(place) and output.is_as_submitted(entry)):  # the job's own may be newer
                     self._put(giver, place, self._copy_of(giver, top, path, entry, output.files), output)
+                if self._lacks_givers and output.has_written(path, entry):
+                    self._written |= {self._joined.place_of(top + path), place}
         if not has_matched:
             raise Refusal(f"no file in the output of {giver} matches {pattern}")
         if not output.knows_inputs:
@@ -152,23 +167,31 @@ class Join:
         return own.mtime_ns > entry.mtime_ns and not any(_looks_the_same(own, each) for each in output.given_at(path))
 
     def _refuse_if_perhaps_removed(self, giver: str, patterns: Patterns, top: bytes) -> None:
-        if path := self._own_match(patterns, top):
+        if path := self._first_match(patterns, top, self._is_own):
             raise Refusal(
                 f"the inputs of {giver} are destroyed, so nothing shows whether it removed {_shown(path)}. Fetch"
                 " its output, and submit from there"
             )
 
     def refuse_stale(self, giver: str, pattern: str, directory: str) -> None:
-        """For a job that gives nothing. Its file would have replaced one from an earlier cycle."""
-        if path := self._own_match(Patterns([pattern]), _top_of(directory)):
+        """For a job that gives nothing. Its file would have replaced one from an earlier cycle.
+
+        Nothing tells which names it would have written, so each match is in doubt that no other job has written.
+        """
+        if path := self._first_match(Patterns([pattern]), _top_of(directory), self._may_be_stale):
             raise Refusal(
                 f"{giver} did not complete, and the input {_shown(path)} would pass for its output. Submit this job"
-                " again without that file"
+                " again with a pattern that matches only what the jobs write, or with a new directory for each, such"
+                " as members/{from}"
             )
 
-    def _own_match(self, patterns: Patterns, top: bytes) -> bytes | None:
+    def _may_be_stale(self, real: bytes) -> bool:
+        is_file = isinstance(self._joined.entries.get(real), File | Symlink)
+        return is_file and real not in self._written and real not in self._overruled
+
+    def _first_match(self, patterns: Patterns, top: bytes, counts: Callable[[bytes], bool]) -> bytes | None:
         for path in self._joined.all_paths(top.split(b"/")[:-1]):
-            if path.startswith(top) and patterns.choose(path[len(top) :]) and self._is_own(self._joined.place_of(path)):
+            if path.startswith(top) and patterns.choose(path[len(top) :]) and counts(self._joined.place_of(path)):
                 return path
         return None
 

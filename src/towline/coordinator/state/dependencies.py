@@ -214,7 +214,7 @@ class Dependencies:
             waiting.obstacle = waits.GatheringInputs(_jobs(spec.needs))
         stored = replication.stored(start)
         order = GatherInputs(waiting.ticket, job.id, _hold_of(job), stored, sources, sites, bool(submitter))
-        order.absent = _left_empty(asked, spec)
+        order.absent = _not_given(asked, waiting.missing)
         context.instruct(order)
 
     def _follow_copy(self, job: Job, waiting: _Waiting, copying: Copying) -> None:
@@ -272,10 +272,10 @@ def _without(spec: JobSpec, missing: set[JobId]) -> JobSpec:
     return spec
 
 
-def _left_empty(asked: JobSpec, given: JobSpec) -> list[InputFrom]:
-    """Those of the job's `input_from` for whose pattern and directory no job gives files."""
-    filled = {(each.pattern, each.directory) for each in given.input_from}
-    return [each for each in asked.input_from if each.jobs and (each.pattern, each.directory) not in filled]
+def _not_given(spec: JobSpec, missing: set[JobId]) -> list[InputFrom]:
+    """What the job would have taken from these."""
+    taken = (replace(each, jobs=[job for job in each.jobs if job in missing]) for each in spec.input_from)
+    return [each for each in taken if each.jobs]
 
 
 def _hold_of(job: Job) -> str:

@@ -221,6 +221,13 @@ class UserRequests:
             if not job.kept:
                 why = "has completed" if job.outcome == "completed" else "has no checkpoint"
                 raise Refusal(f"job {job.id} {why}, so it can only be run again from the start", "no_checkpoint")
+        failed = {job.id for job in jobs if job.outcome != "completed"}
+        for job, spec in zip(jobs, specs, strict=True):
+            if spec.needs_at_least is not None and not spec.waits and (lacked := failed.intersection(spec.needs)):
+                raise Refusal(
+                    f"job {job.id} did without job {min(lacked, key=int)}, and its rerun would too. Rerun it by itself,"
+                    " or else rerun the others and submit it again"
+                )
         for job in jobs:  # the rerun delivers to the same places
             self.context.apply(job, events.DeliveryGivenUp())
         starts = [events.Continued(job) if request.from_checkpoint else branches.start_again(job) for job in jobs]
