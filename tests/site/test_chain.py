@@ -196,3 +196,35 @@ def test_a_refused_login_is_repeated_seldom_and_at_most_once_a_minute_when_peopl
 def test_a_layout_that_cannot_work_is_refused(settings, words):
     with pytest.raises(msgspec.ValidationError, match=words):
         described(**settings)
+
+
+def test_no_job_is_queued_beside_login_daemons_whose_addresses_the_same_edit_has_changed(tmp_path, port, monkeypatch):
+    async def poll(_):
+        return []
+
+    async def submit(*_):
+        raise Refusal("a job was queued")
+
+    def at(agent, gateway, store):
+        return {
+            "agents": [{"address": agent, "path": "agent"}],
+            "gateways": [{"address": gateway}],
+            "stores": [{"address": store, "path": "store"}],
+        }
+
+    monkeypatch.setattr(Jobs, "poll", poll)
+    monkeypatch.setattr(Jobs, "submit", submit)
+    old_store, agent, gateway, new_store = (f"127.0.0.{host}:{port.getsockname()[1]}" for host in (1, 2, 3, 4))
+    home = turns_in(tmp_path, **at(agent, gateway, new_store)).home
+    (earlier := Home(tmp_path / "earlier")).save(described(**at(agent, gateway, old_store)))
+    earlier.file.rename(tmp_path / "run/supervisor-login1.toml")
+    chosen = [each for each in services(home.deployment) if each.site == "west"]
+    port.listen()
+    with (tmp_path / "run/supervisor-login1.pid").open("w") as pid_file:
+        print(7, file=pid_file, flush=True)
+        fcntl.flock(pid_file, fcntl.LOCK_EX)
+        with pytest.raises(Refusal, match=f"seems to run at {old_store}"):
+            list(start_chains(home, chosen, []))
+        fcntl.flock(pid_file, fcntl.LOCK_UN)
+    with pytest.raises(Refusal, match="a job was queued"):  # whoever has that port now is no daemon of this home
+        list(start_chains(home, chosen, []))

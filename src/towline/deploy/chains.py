@@ -127,7 +127,8 @@ async def _start(turns: Turns) -> str:
 
 async def _prepare(turns: Turns) -> None:
     home = turns.home
-    for service in services(home.deployment):
+    deployments = [home.deployment, *supervisor.running_deployments(home)]  # an edit may have changed the addresses
+    for service in (service for deployment in deployments for service in services(deployment)):
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(1.0):
                 if service.site == turns.site and await sockets.listens(service.address, home.path):

@@ -47,6 +47,12 @@ def as_started(home: Home) -> Home:
     return home
 
 
+def running_deployments(home: Home) -> list[Deployment]:
+    """What the supervisors that run from this home have read, on whichever host."""
+    copies = [file.with_suffix(".toml") for file in home.path.glob("run/supervisor-*.pid") if _holder_of(file)]
+    return [read_toml(copy, Deployment) for copy in copies if copy.exists()]
+
+
 def log_file(home: Home) -> Path:
     return home.make_private("logs") / "supervisor.log"
 
