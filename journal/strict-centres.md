@@ -60,3 +60,15 @@ The wrong guess: leaving open connections on the old gateways looked gentle. But
 They are now ended as soon as the new forwards stand. The job's history shows no pause at a change of host. It shows one when ssh hangs, if the job spans that link.
 
 Not tried: PBS, NFS and Lustre, and a real one-time code, for which a server that refuses all new logins stood in.
+
+## Together with `add-site`
+
+One run of each, with the tests' sshd and Slurm, whose compute nodes have no way out of their site. None of this has a test yet.
+
+| Options | Result |
+|---|---|
+| `--via` | It works: the site is added, edited, upgraded, and switched to `daemons = "batch"` by `apply`, and `doctor --no-pilot` passes. |
+| `--daemons batch` | It exits 1 but keeps the site, since only the login node's route is checked. The restarted coordinator then waits for that site's store, and an upgrade stops half way. |
+| Both | `add-site` had not returned after nine minutes. The cause is not known; `doctor` waits ten for its test pilot. |
+
+Suspected by a model that read the code, and not reproduced: `down --stay` marks only one host, so cron on another could start the site during a backup; and no lock on a store's own path backs up the hand-over.

@@ -18,3 +18,5 @@ Towline reports these as truncated. It passes blocks on in bundles, and a rank t
 Left to MPICH 5.0.2, the alltoall is right and the scatter hangs. Sending every block straight would cost all right programs their bundles.
 
 **Tests.** `tests/known_issues/test_programs.py`, and `short_scatters` in `tests/other_mpis/test_habits.py`.
+
+With Intel MPI, a scatter of zero items into a larger room also still aborts. What Intel's own launcher does with it was not checked.
