@@ -9,7 +9,7 @@ A job's level is fixed at its first launch, and stored. The proxy's parts read i
 """
 
 FIRST_LEVEL = 0  # of `e28670a`, which stored none
-LEVEL = 5  # of this release
+LEVEL = 6  # of this release
 
 
 class Since:
@@ -59,7 +59,7 @@ class Since:
     MODULES_FOR_IMPORTS_ONLY = 4  # a process says who lists a directory, so only an import brings Python's modules
     REPORTED_LISTINGS = 4  # a process says when it lists a directory that it has opened
 
-    # Level 5 is this release's.
+    # Level 5 is that of `1d6c495b`.
     CHECKED_EXTERNAL32 = 5  # a type that the program's own MPI lays out otherwise in external32 fails the job
     CHECKED_RAW_CALLS = 5  # a program whose own system calls cannot be followed is refused, or kept off the node
     MORE_FILES = 5  # a process knows the second part of the file table, so a job may have two million files
@@ -75,3 +75,5 @@ class Since:
     SCATTERS_WITH_ROOM = 5  # under Intel MPI, the root of a scatter first says how long its blocks are
     STACKS = 5  # a process shows the proxy its threads' registers when it is parked, and before it dies of a fault
     ADDRESSES_BY_NODE = 5  # the file `addresses` has an entry for each node, not for each rank
+
+    # Level 6 is this release's.

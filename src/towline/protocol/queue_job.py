@@ -16,6 +16,15 @@ class EarlySignal(Record):
     to_script: bool  # or else to the ranks of the steps that are running
 
 
+class Received(Record, omit_defaults=True):
+    """The jobs whose changes a directory of the user's has had, by its receipts. A span is a first and a last id."""
+
+    directory: bytes  # its real path
+    whole: list[tuple[int, int]] = []  # their removals were applied too
+    without_removals: list[tuple[int, int]] = []  # as after a plain `fetch`
+    unknown: list[tuple[int, int]] = []  # the receipts cannot tell, since they are lost or of an earlier release
+
+
 class QueueJob(Record, omit_defaults=True):
     queue: Queue
     command: str = ""  # the script's path, as `scontrol show job` gives it
@@ -34,6 +43,8 @@ class QueueJob(Record, omit_defaults=True):
     array_id: JobId = ""  # that of the array's first member. The coordinator sets it
     # Those of `JobSpec.needs` that a dependency names. As on a shared file system, the job finds what they changed.
     follows: dict[JobId, Ending] = {}
+    # For a job with a dependency: what the submitted directory, and each folder of `--writes`, has had from other jobs.
+    received: list[Received] = []
     # The rest is set if another job has submitted this one, with `sbatch` or `qsub`.
     submitter: JobId = ""  # it is among `follows`, and this job starts from its final directory
     alias: str = ""  # the id that the call printed, before the job existed

@@ -99,6 +99,20 @@ class Nameless(msgspec.Struct, array_like=True):
     is_rewritten: bool
 
 
+class Write(msgspec.Struct, array_like=True):
+    """One job's change of a path. A removal is a write too."""
+
+    job: int
+    at_ns: int
+    start: int = -1  # these two are the range of bytes of an append, and -1 for any other write
+    end: int = -1
+
+
+class History(msgspec.Struct, array_like=True):
+    base: Directory | File | Symlink | None  # the entry that was first submitted at the path
+    writes: list[Write]  # since the last one that was no append
+
+
 class Tree(msgspec.Struct):
     entries: list[Entry]
     paths: SubmitterPaths | None = None
@@ -119,6 +133,8 @@ class Tree(msgspec.Struct):
     # A longer name is cut to SOUGHT_NAME_BYTES.
     sought: dict[bytes, int] = {}
     displaced_filled: list[int] = []  # in inputs only: the indexes in `displaced` of filled templates
+    had: list[int] = []  # in inputs only: the jobs whose changes they hold
+    history: dict[bytes, History] = {}  # in inputs only: for each absolute path that one of those jobs has changed
 
     @property
     def inside(self) -> list[Entry]:

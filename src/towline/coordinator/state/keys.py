@@ -97,7 +97,8 @@ def _comparable(spec: JobSpec) -> JobSpec:
     spec.former_content_ids = []
     spec.datasets = [replace(each, root="") for each in spec.datasets]
     if spec.queue:
-        spec.queue = replace(spec.queue, array_id="", follows={} if spec.needs_id else spec.queue.follows)
+        follows = {} if spec.needs_id else spec.queue.follows
+        spec.queue = replace(spec.queue, array_id="", follows=follows, received=[])
     if spec.content_id:
         spec.software_id = ""
     if spec.needs_id:
