@@ -45,6 +45,9 @@ class QueueJob(Record, omit_defaults=True):
     follows: dict[JobId, Ending] = {}
     # For a job with a dependency: what the submitted directory, and each folder of `--writes`, has had from other jobs.
     received: list[Received] = []
+    # The coordinator sets this once the job's inputs hold those changes, which earlier releases did not. It has the
+    # side jobs that had yet to end then, as in `spans_of`. See `coordinator/state/followed.py`.
+    beside: list[tuple[int, int]] | None = None
     # The rest is set if another job has submitted this one, with `sbatch` or `qsub`.
     submitter: JobId = ""  # it is among `follows`, and this job starts from its final directory
     alias: str = ""  # the id that the call printed, before the job existed

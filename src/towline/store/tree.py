@@ -19,6 +19,7 @@ from typing import Annotated, AnyStr
 import msgspec
 
 from towline.protocol.base import Digest, Versioned
+from towline.protocol.queue_job import Received
 from towline.protocol.versions import decode_versioned
 from towline.store.api import MAX_CHUNK_BYTES, Reader, StoreError, Writer, invalid, is_in_dataset
 
@@ -28,6 +29,7 @@ MAX_PATH_BYTES = 4095
 MAX_NAME_BYTES = 255
 MAX_LINKS = 40  # that one path may lead through, as in Linux
 SOUGHT_NAME_BYTES, WAS_PUT = 55, 2**62  # see `Tree.sought`
+FORGOTTEN = 0  # as a `Write.job`: several of `Lineage.forgotten`, whose appends have been joined
 _IN_THREAD_FROM_ENTRIES = 500
 
 Progress = Callable[[int, int], None]  # bytes done, bytes in all
@@ -106,11 +108,30 @@ class Write(msgspec.Struct, array_like=True):
     at_ns: int
     start: int = -1  # these two are the range of bytes of an append, and -1 for any other write
     end: int = -1
+    mode: int = -1  # if an append has changed it. A change of only the mode or the time is an append of no bytes
+    is_removal: bool = False
+
+    @property
+    def is_append(self) -> bool:
+        return self.start >= 0
 
 
 class History(msgspec.Struct, array_like=True):
-    base: Directory | File | Symlink | None  # the entry that was first submitted at the path
+    base: Directory | File | Symlink | None  # the entry that the first writer started from
     writes: list[Write]  # since the last one that was no append
+    first: int = 0  # that writer
+    since_ns: int = 0  # when the user's directory had `base`. 0 if that is not known, or it was a filled template
+    is_log: bool = False  # a script's output or errors go there
+
+
+class Lineage(msgspec.Struct, omit_defaults=True):
+    """What a merge needs to know besides the history of each path. See `tree_history.py`."""
+
+    submitted_ns: int  # this and the next are of the user's submission that the directory stems from
+    received: list[Received] = []
+    tries: dict[int, list[int]] = {}  # for each rerun or branch in `Tree.had`, the jobs that it takes the place of
+    forgotten: list[int] = []  # the jobs of which some writes are no longer in the history
+    forgotten_shapes: dict[bytes, int] = {}  # of the paths that those have removed, each with its last time
 
 
 class Tree(msgspec.Struct):
@@ -135,6 +156,9 @@ class Tree(msgspec.Struct):
     displaced_filled: list[int] = []  # in inputs only: the indexes in `displaced` of filled templates
     had: list[int] = []  # in inputs only: the jobs whose changes they hold
     history: dict[bytes, History] = {}  # in inputs only: for each absolute path that one of those jobs has changed
+    lineage: Lineage | None = None  # in inputs only, with those two
+    # In inputs only: what those jobs have left at paths that do not travel with this one. It is only passed on.
+    elsewhere: list[Directory | File | Symlink] = []
 
     @property
     def inside(self) -> list[Entry]:
@@ -218,9 +242,11 @@ def check_whole_tree(tree: Tree) -> Tree:
         check_paths(tree.paths)
     for each in tree.nameless:
         check_tree([each.file])
-    for entry in tree.displaced:
+    if not all(each.writes for each in tree.history.values()):
+        raise StoreError("invalid tree: a path's history is empty", "invalid")
+    for entry in (*tree.displaced, *tree.elsewhere):
         check_tree([msgspec.structs.replace(entry, path=b"displaced")])
-    indexes = [*tree.rewritten, *tree.linked_symlinks, *tree.linked_symlinks.values()]
+    indexes = [*tree.supplied, *tree.given, *tree.rewritten, *tree.linked_symlinks, *tree.linked_symlinks.values()]
     if len(tree.origins) not in (0, len(tree.entries)) or not all(0 <= at < len(tree.entries) for at in indexes):
         raise StoreError("invalid tree: it describes entries that it does not have", "invalid")
     return tree
@@ -249,9 +275,10 @@ def version_of(payload: bytes) -> int:
 
 async def put_tree(writer: Writer, tree: Tree) -> Digest:
     """Stores the tree's manifest. The caller must have put its chunks, and must sync the writer afterwards."""
-    is_small = len(tree.entries) < _IN_THREAD_FROM_ENTRIES
+    is_small = len(tree.entries) + len(tree.history) < _IN_THREAD_FROM_ENTRIES
     payload = encode_tree(tree) if is_small else await asyncio.to_thread(encode_tree, tree)
-    entries = [*tree.entries, *tree.displaced, *(each.file for each in tree.nameless)]
+    entries = [*tree.entries, *tree.displaced, *tree.elsewhere, *(each.file for each in tree.nameless)]
+    entries += filter(None, (each.base for each in tree.history.values()))
     chunks = {extent.chunk: None for entry in entries if isinstance(entry, File) for extent in entry.extents}
     return await writer.put_manifest(payload, chunks)
 

@@ -98,7 +98,7 @@ def _comparable(spec: JobSpec) -> JobSpec:
     spec.datasets = [replace(each, root="") for each in spec.datasets]
     if spec.queue:
         follows = {} if spec.needs_id else spec.queue.follows
-        spec.queue = replace(spec.queue, array_id="", follows=follows, received=[])
+        spec.queue = replace(spec.queue, array_id="", follows=follows, received=[], beside=None)
     if spec.content_id:
         spec.software_id = ""
     if spec.needs_id:

@@ -290,6 +290,11 @@ class Job(Record, omit_defaults=True):
         return self.state.output if isinstance(self.state, Ended) else None
 
     @property
+    def result(self) -> Digest | None:
+        """What an ended job has left: its output, or else its newest checkpoint, even one that is missing."""
+        return self.output or next((each[-1].root for each in (self.kept, self.missing) if each), None)
+
+    @property
     def work_lost(self) -> bool:
         """Whether it had to end before the work that it was ending with was saved."""
         return isinstance(self.state, Ended) and self.state.loss is not None and self.state.loss.was_being_saved
