@@ -12,7 +12,8 @@ from pathlib import Path
 from tests.support.lab import site
 from tests.support.scenario import files_of
 
-RELEASES = ["e28670a", "7f5d46f", "eda2cb8", "1d6c495b"]
+RELEASES_WITH_MARKERS = ["e28670a", "7f5d46f", "eda2cb8"]
+RELEASES = [*RELEASES_WITH_MARKERS, "1d6c495b"]
 ROOT = Path(__file__).parents[2]
 
 

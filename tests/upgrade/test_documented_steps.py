@@ -6,7 +6,7 @@ import json
 import pytest
 
 from tests.support.lab import wait_until
-from tests.upgrade.releases import Job, uninstall
+from tests.upgrade.releases import RELEASES_WITH_MARKERS, Job, uninstall
 
 # It writes a set at each step until $HURRY exists, and begins `history` anew at each start.
 WITH_MARKERS = """
@@ -29,11 +29,12 @@ def test_held_jobs_end_as_they_would_have(commit, old, new, hurry, tmp_path):
         stack.callback(new, "down")
         check = ["--success-text", "NORMAL END"]
         jobs = [
-            submit("markers", WITH_MARKERS, "--checkpoint", "files", "--restart-marker", "state"),
             submit("logged", f"echo NORMAL END > log; {PAUSE}", *check, "--success-file", "log", "--before", "true"),
             submit("printed", f"echo NORMAL END; {PAUSE}", *check),
             submit("background", f"(sleep 1; {PAUSE}; echo late > late) & sleep 9999 >&- 2>&- & {PAUSE}"),
         ]
+        if has_markers := commit in RELEASES_WITH_MARKERS:
+            jobs.append(submit("markers", WITH_MARKERS, "--checkpoint", "files", "--restart-marker", "state"))
         for job in jobs:
             wait_until(lambda job=job: job.has_checkpoint_after(old, 0), 200, "a checkpoint")
         if has_hold := commit != "e28670a":
@@ -48,8 +49,10 @@ def test_held_jobs_end_as_they_would_have(commit, old, new, hurry, tmp_path):
         hurry.touch()
         new(*(["release", "--all"] if has_hold else ["drain", "local", "--undo"]))
         new("wait", *(job.id for job in jobs), "--timeout", "150s")
-        markers, _, _, background = (job.result(new, tmp_path / f"out-{job.id}")[1] for job in jobs)
+        files = {job.inputs.name: job.result(new, tmp_path / f"out-{job.id}")[1] for job in jobs}
         assert all(job.status(new)["incarnations"][-1]["resumed_from"] for job in jobs)
-    steps = (markers["history.before-restart-1"] + markers["history"]).split()
-    assert sorted(set(map(int, steps))) == list(range(1, int(markers["state"]) + 2))
-    assert background["late"] == b"late\n"
+    if has_markers:
+        markers = files["markers"]
+        steps = (markers["history.before-restart-1"] + markers["history"]).split()
+        assert sorted(set(map(int, steps))) == list(range(1, int(markers["state"]) + 2))
+    assert files["background"]["late"] == b"late\n"

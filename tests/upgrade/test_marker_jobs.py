@@ -7,7 +7,7 @@ import os
 import pytest
 
 from tests.support.lab import wait_until
-from tests.upgrade.releases import Job, uninstall
+from tests.upgrade.releases import RELEASES_WITH_MARKERS, Job, uninstall
 from towline.host import supervisor
 from towline.host.home import Home
 
@@ -61,6 +61,7 @@ def steps(*ends):
 
 
 @pytest.mark.timeout(900)
+@pytest.mark.parametrize("commit", RELEASES_WITH_MARKERS)
 def test_stored_jobs_with_markers_end_with_every_record(commit, old, new, hurry):
     shared = hurry.parent
     with contextlib.ExitStack() as stack:

@@ -112,6 +112,6 @@ def test_revoke_fails_for_as_long_as_anything_may_accept_the_credential(commit, 
         for file, content in anns.items():
             file.write_bytes(content)
         assert "revoked" in new("status", status=1, TOWLINE_USER="ann").stderr
-        drew_serials = commit != "eda2cb8"
+        drew_serials = commit in ("e28670a", "7f5d46f")
         said = new("revoke", "coordinator-local-0", status=int(drew_serials)).stderr
         assert "has a new credential" in said and ("replace all credentials" in said) == drew_serials
