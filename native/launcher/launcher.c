@@ -1,4 +1,5 @@
 /* Stands in for srun, mpiexec and mpirun. It only does what the lead tells it: see pilot/node/stand_ins.py. */
+#include "asking.h"
 #include "shim.h"
 #include <errno.h>
 #include <fcntl.h>
@@ -42,8 +43,7 @@ static void ask_lead(void) {
     int lead = watched[0].fd = shim_connect("steps.sock", SOCK_SEQPACKET);
     question.signals = atomic_exchange(&signals, 0);
     size_t size = question.data - (char *)&question + (question.bytes > 0 ? question.bytes : 0);
-    if (send(lead, &question, size, MSG_NOSIGNAL) < 0 || recv(lead, &answer, sizeof answer, 0) <= 0)
-        give_up("the launcher cannot reach its proxy", 1);
+    if (!ask_proxy(lead, &question, size, &answer, sizeof answer)) give_up("the launcher cannot reach its proxy", 1);
     shim_leave();
 }
 

@@ -1,4 +1,5 @@
 /* Stands in for sbatch, scontrol and the like. It becomes the command that pilot/node/queue_desk.py names. */
+#include "asking.h"
 #include "shim.h"
 #include <stdio.h>
 #include <string.h>
@@ -12,7 +13,7 @@ int main(int argc, char **argv) {
     long bytes = getcwd(data, ANSWER_BYTES) ? (long)strlen(data) : 0;
     shim_enter();
     int desk = shim_connect("queue.sock", SOCK_SEQPACKET);
-    bytes = bytes && send(desk, data, bytes, MSG_NOSIGNAL) > 0 ? recv(desk, data, ANSWER_BYTES, 0) : 0;
+    bytes = bytes ? ask_proxy(desk, data, bytes, data, ANSWER_BYTES) : 0;
     shim_close_fd(desk);
     shim_leave();
     for (char *word = data, **next = words; word < data + bytes; word += strlen(word) + 1) *next++ = word;

@@ -1,6 +1,8 @@
 """Flags whose effect the comparisons in test_random_scripts.py cannot show."""
 
 import asyncio
+import subprocess
+from pathlib import Path
 
 import msgspec
 
@@ -46,3 +48,12 @@ async def test_a_missing_file_fails_its_step_and_an_endless_one_the_job(two_site
     exited, stdout, stderr = await outcome(two_sites, 2, "mpiexec -f absent true; echo $?; srun --multi-prog /dev/zero")
     assert stdout == "1\n" and "absent: No such file" in stderr
     assert "reads at most 16 MiB of /dev/zero" in exited.failure
+
+
+async def test_a_stand_in_gets_its_answer_although_the_socket_first_reports_its_end(two_sites, tmp_path):
+    (inputs := tmp_path / "in").mkdir()
+    source = Path(__file__).with_name("programs") / "early_end.c"
+    subprocess.run(["cc", "-shared", "-fPIC", source, "-o", inputs / "early_end.so"], check=True)
+    script = "export LD_PRELOAD=$PWD/early_end.so:$LD_PRELOAD; srun -n 1 echo sea && scontrol show hostnames ice"
+    exited, stdout, stderr = await outcome(two_sites, 1, script, inputs, sites="a")
+    assert (stdout, stderr) == ("sea\nice\n", "") and not exited.failure
