@@ -214,7 +214,7 @@ async def test_a_cut_does_not_wait_for_the_confirmations_of_a_rank_that_has_died
             await mesh._cut_once(give_up=True)
 
 
-@pytest.mark.parametrize("case", ["sets_group", "probes_descriptors", "jumps"])
+@pytest.mark.parametrize("case", ["sets_group", "probes_descriptors", "jumps", "workers"])
 async def test_a_program_may_change_its_process_under_the_provider(on_shm, case):
     async with on_shm("unruly", case, store=(store := MemoryStore()), network="tcp;ofi_rxm") as mesh:
         await until_carried(mesh)

@@ -6,6 +6,7 @@
 #include <pthread.h>
 #include <string.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
 enum { PAUSES_BEFORE_SLEEP = 1000, DOORBELL_BUFFER_BYTES = 1 << 20 };
 static const struct carrier *const CARRIERS[] = {&router_carrier, &node_carrier, &socket_carrier, &network_carrier};
@@ -60,7 +61,15 @@ static void open_doorbell(void) {
     if (SYS(bind, doorbell, &address, sizeof address)) die("cannot make a socket in the run directory");
 }
 
+static int joined_pid; /* as the program knows it, so a move does not change it */
+
+static void forget_in_child(void) {
+    own = NULL;
+    network_forget_in_child();
+}
+
 static void join_node_again(void) {
+    if (getpid() != joined_pid) forget_in_child(); /* of a fork that ran no handlers */
     if (!own) return;
     shim_exclude(node, 0);
     SYS(munmap, node, node_bytes);
@@ -68,8 +77,6 @@ static void join_node_again(void) {
     join_node();
     open_doorbell();
 }
-
-static void forget_in_child(void) { own = NULL; }
 
 /* A process that is alone talks only to itself, so its node is ordinary memory, which its image holds. */
 static void open_alone(void) {
@@ -85,6 +92,7 @@ static void open_in_job(void) {
     join_node();
     if (own->phase != BEFORE_MPI) die("a second process called MPI_Init, and each rank may run only one MPI program");
     open_doorbell();
+    joined_pid = getpid();
     shim_on_restore(join_node_again);
     pthread_atfork(NULL, NULL, forget_in_child);
 }

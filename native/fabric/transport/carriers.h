@@ -84,6 +84,7 @@ void socket_is_left(int peer); /* the peer's stream has moved on to the network 
 /* network.c */
 void network_expect(void); /* the next poll opens the port, if the proxy has chosen a provider */
 bool network_is_open(void);
+void network_forget_in_child(void);
 /* Lets the provider make progress, and delivers nothing. True if a packet has come. */
 bool network_stand_by(void);
 /* As for sockets. */

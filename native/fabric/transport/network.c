@@ -296,6 +296,15 @@ static bool map_with_lock(short type) {
 
 static bool is_own_network(void) { return file && own_pid == SYS(getpid); }
 
+/* A child has a hole where the file was, which its own mappings may fill. */
+void network_forget_in_child(void) {
+    if (!own_pid) return;
+    shim_exclude(file, 0);
+    file = NULL;
+    port = NULL;
+    own_pid = 0;
+}
+
 static long drain(void) {
     enum { NAP_NS = 500000 };
     if (!is_own_network()) return SHIM_QUIESCED;

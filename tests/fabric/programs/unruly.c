@@ -5,7 +5,9 @@
 #include <pthread.h>
 #include <setjmp.h>
 #include <signal.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <sys/time.h>
 #include <sys/wait.h>
 #include <ucontext.h>
@@ -79,6 +81,40 @@ static void children(void) {
         CHECK(lowest_free_descriptor() == 3 && !system("exit 0"));
         CHECK(waitpid(child, &status, 0) == child && !status);
     }
+}
+
+static char *network_file(void) {
+    char line[1000], *start = NULL;
+    FILE *maps = fopen("/proc/self/maps", "r");
+    while (fgets(line, sizeof line, maps))
+        if (strstr(line, "/network.")) sscanf(line, "%p", &start);
+    fclose(maps);
+    return start;
+}
+
+__attribute__((weak)) void shim_exclude(void *start, size_t length);
+
+/* Each child has memory of its own where its parent has the network's file. The second is forked with no handlers, and
+ * the third goes on listing that range as Towline's, as a child of an earlier release does. */
+static void workers(void) {
+    int ready[2], go[2], status;
+    char *hole, byte;
+    while (!(hole = network_file())) MPI_Iprobe(0, 0, WORLD, &status, MPI_STATUS_IGNORE);
+    CHECK(!pipe(ready) && !pipe(go));
+    for (int way = 0; way < 3; way++) {
+        if (way == 1 ? syscall(SYS_fork) : fork()) {
+            CHECK(read(ready[0], &byte, 1) == 1);
+            continue;
+        }
+        int flags = MAP_ANONYMOUS | MAP_FIXED_NOREPLACE | (me ? MAP_SHARED : MAP_PRIVATE | MAP_NORESERVE);
+        CHECK(mmap(hole, 4096, PROT_READ | PROT_WRITE, flags, -1, 0) == hole);
+        *hole = 7;
+        if (way == 2) shim_exclude(hole, 4096);
+        _exit(write(ready[1], "", 1) != 1 || read(go[0], &byte, 1) != 1 || *(volatile char *)hole != 7);
+    }
+    while (go_on()) swap_with_neighbours(20);
+    CHECK(write(go[1], "abc", 3) == 3);
+    while (wait(&status) > 0) CHECK(!status);
 }
 
 static void *swap_in_thread(void *unused) { return swap_with_neighbours(20), NULL; }
@@ -212,6 +248,7 @@ int main(int argc, char **argv) {
     if (!strcmp(argv[1], #name)) name()
     CASE(signals);
     CASE(children);
+    CASE(workers);
     CASE(threads);
     CASE(silent_sender);
     CASE(lingers);

@@ -6,10 +6,12 @@ import os
 import stat
 from collections.abc import Sequence
 from functools import lru_cache
+from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 
+from towline.pilot.files.replica.mounts import MOUNTS_TABLE
 from towline.pilot.image.open_files import NodeFiles
 from towline.pilot.image.pagemap import (
     MemoryMap,
@@ -46,6 +48,7 @@ _KNOWN_FLAGS = {
 _REFUSED_FLAGS = {b"pk": "a protection key", b"ss": "a shadow stack"} | dict.fromkeys(
     (b"um", b"uw", b"ui"), "userfaultfd"
 )
+_NOT_INHERITED = b"dc"
 _FROM_KERNEL = (b"[vvar", b"[vdso", b"[vsyscall", b"[uprobes")
 
 
@@ -78,10 +81,17 @@ def _mapping_of_file(region: Region, source: Place) -> Mapping:
 class MappedFiles:
     """Finds the file behind a mapping, once for all the processes of a cut."""
 
-    def __init__(self, node: NodeFiles) -> None:
+    def __init__(self, node: NodeFiles, run_dir: Path) -> None:
         self.status: dict[bytes, os.stat_result] = {}
         self._node, self._roots = node, node.roots
         self._places: dict[tuple[bytes, int], Place | None] = {}
+        self._run_dir = bytes(run_dir.resolve()) + b"/"
+
+    def is_towlines(self, region: Region) -> bool:
+        """Whether it shows one of the files that the proxy shares with the job's processes."""
+        if not region.permissions.endswith(b"s"):
+            return False
+        return region.path.startswith(self._run_dir) or self.place(region) == Place("job", MOUNTS_TABLE)
 
     def place(self, region: Region) -> Place | None:
         """None if the file can no longer be reached by any name."""
@@ -112,13 +122,13 @@ class AddressSpace:
         self.shared: list[tuple[Region, Mapping]] = []  # views of files that have no name
         self.outside_files: dict[bytes, os.stat_result] = {}
         self._remote, self._memory, self._files = remote, memory, files
-        excluded_starts, excluded_ends = _joined(excluded)
+        left_out = _starts_to_leave_out(memory.regions, excluded, files)
         with open_pagemap(remote.pid) as pagemap:
             self._pagemap = pagemap.fileno()
             for region in memory.regions:
                 if region.path.startswith(_FROM_KERNEL) and region.start != vdso:
                     continue
-                is_excluded = region.end <= excluded_ends[bisect.bisect(excluded_starts, region.start) - 1]
+                is_excluded = region.start in left_out
                 # Most regions are the code and constants of libraries, and the ranks stand still meanwhile.
                 if region.is_unchanged_file and not is_excluded and (source := self._place(region)):
                     self.mappings.append(_mapping_of_file(region, source))
@@ -174,6 +184,20 @@ class AddressSpace:
         if not mapping.protection & mmap.PROT_READ:
             self.unreadable.append(mapping)
         self.runs += (SavedRun(*run, mapping.source is not None) for run in runs)
+
+
+def _starts_to_leave_out(regions: Sequence[Region], excluded: Sequence[Run], files: MappedFiles) -> set[int]:
+    """Of the regions that the process lists as Towline's, and that are seen to be so.
+
+    A child inherits the list but not the network's file, so its own memory can come to lie in a listed range. Private
+    memory is Towline's only if it is a provider's, and so only in the process that has that file. No child inherits
+    either of them. What a restore has put in the place of a file has no pages, so it costs nothing to save.
+    """
+    starts, ends = _joined(excluded)
+    listed = [region for region in regions if region.end <= ends[bisect.bisect(starts, region.start) - 1]]
+    shared = list(filter(files.is_towlines, listed))
+    has_provider = any(_NOT_INHERITED in region.flags for region in shared)
+    return {region.start for region in (listed if has_provider else shared)}
 
 
 def _joined(runs: Sequence[Run]) -> tuple[list[int], list[int]]:

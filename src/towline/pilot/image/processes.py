@@ -579,7 +579,8 @@ class Processes:
             self._objects.note_used_by(parked.remotes)
         made = self._objects.check()
         files.made_in_shared_memory.update(*made.values())
-        node = NodeAtCut(parked, reports, {}, MappedFiles(files), self._isolation, made, level)
+        mapped = MappedFiles(files, self._context.run_dir)
+        node = NodeAtCut(parked, reports, {}, mapped, self._isolation, made, level)
 
         async def describe(rank: CapturedRank) -> None:
             await self._run(node.read_ahead, parked.family(tops[rank.rank]))

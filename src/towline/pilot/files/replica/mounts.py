@@ -20,6 +20,7 @@ from towline.store.tree import MAX_PATH_BYTES, SubmitterPaths, follow_links, is_
 
 # GNU awk takes every path that starts with /dev/fd/800 for that descriptor, so scratch is shown by another way there.
 SHOWN_SCRATCH = b"/proc/thread-self/fd/800/scratch"
+MOUNTS_TABLE = b".mounts"
 COPY = b"submitter"
 
 _HEADER = packer(native.MountsHeader, "count reverse_count inode_count")
@@ -93,7 +94,7 @@ class Mounts:
                 f"the input directory has links to {len(self.paths.targets):,} files outside it, which is too many."
                 " Link to their directories instead."
             )
-        with open(self._root + b"/.mounts", "xb") as file:
+        with open(os.path.join(self._root, MOUNTS_TABLE), "xb") as file:
             file.write(table + strings)
 
     def is_mounted(self, shown: bytes) -> bool:
