@@ -24,6 +24,17 @@ def test_members_are_named_by_name_and_number(towline, tmp_path):
     assert "as in gyre:136" in towline("status", "gyre", status=1).stderr
 
 
+def test_a_name_does_not_mean_a_trial_that_is_older_than_its_array(towline, tmp_path):
+    towline("submit", "-n", 1, "--name", "gyre", "--", "echo", "trial")
+    towline("submit", "-n", 1, "--name", "gyre", "--array", "1-2", "--", "true")
+    for words in (("wait", "gyre"), ("fetch", "gyre", tmp_path / "out"), ("cancel", "gyre"), ("remove", "gyre")):
+        assert "gyre is an array" in towline(*words, status=1).stderr
+    towline("submit", "-n", 1, "--needs", "gyre", "--", "true", status=1)
+    towline("submit", "-n", 1, "--name", "gyre", "--", "echo", "second trial")
+    towline("wait", "gyre", "gyre:1-2")
+    assert towline("logs", "gyre").stdout == "second trial\n"
+
+
 def test_a_name_that_reads_as_ids_is_never_taken_for_them(towline):
     towline("submit", "-n", 1, "--array", "1-3", "--", "true")
     names = ["01-03", "2", "2027-01-03T06:00", "2027-01-03", "20270106", "50-60"]

@@ -107,7 +107,8 @@ class Catalog:
     def newest_by_name(self, user: str, words: Iterable[str]) -> dict[str, JobId]:
         """A name means the user's newest job that has it, so a member that was run again is found.
 
-        The answer has every member of each array that one of the words names, or names a member of.
+        The answer has every member of each array that one of the words names, or names a member of. It lacks a bare
+        name whose newest job is a member, since that stands for no single job.
         """
         newest: dict[str, int] = {}
         for name in dict.fromkeys(name for word in words for name in (word, word.rsplit(":", 1)[0])):
@@ -116,7 +117,8 @@ class Catalog:
                 numbers = sorted(members)
                 for member, number in dict(zip(map(members.get, numbers), numbers, strict=True)).items():
                     word = name_of(name, member)
-                    newest[word] = max(number, newest.get(word, 0))
+                    if member is not None or number == numbers[-1]:
+                        newest[word] = max(number, newest.get(word, 0))
         return {word: str(number) for word, number in newest.items()}
 
     def _with(self, user: str, field: str, word: str) -> dict[int, int | None]:
