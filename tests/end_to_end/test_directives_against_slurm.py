@@ -24,6 +24,7 @@ scontrol show hostnames 'n[08-10],a[1-2]b[3,5],login'
 scontrol show hostlist n09,n10,n12,m1,login,n01; scontrol show hostlistsorted n3,n1,n2
 scontrol show job $SLURM_JOB_ID | grep -oE '\\b(JobName|JobState|TimeLimit|NumNodes|NumTasks|CPUs/Task)=\\S*' | head -6
 squeue -h -j $SLURM_JOB_ID -o '%.9j|%4T|%t|%l|%D' | head -1; squeue -h -j $SLURM_JOB_ID -O Name,TimeLimit:.12 | head -1
+TZ=IST-5:30 SLURM_TIME_FORMAT='%z %Z' SQUEUE_FORMAT='%j %e' squeue -h -j $SLURM_JOB_ID | head -1
 srun printenv SLURM_NTASKS SLURM_NNODES | sort -u
 echo trouble >&2
 """
@@ -50,6 +51,7 @@ def test_a_script_sees_the_same(slurm, me, tmp_path):  # noqa: F811
         "#SBATCH --nodes 2 --tasks-per-node=2 -t 0-0:30 # the most\n#SBATCH --job 'spring tide' -e out-errors",
         "#SBATCH -N 2 -n 3 --ntasks-per-core=1\n\n##SBATCH -n 9\n#SBATCH\t-t 1:00:00 -m block",
         "#SBATCH -n 1 -c 2 --array=7 -A ocean --export=ALL,A=1 --time 10:00",
+        "#SBATCH -N 1 -n 1 -t 5 --overcommit --open-mode=append",
     ]
     for index, directives in enumerate(cases):
         (real := tmp_path / f"real{index}").mkdir()

@@ -5,7 +5,6 @@ Each raises Refusal for what it cannot answer truly.
 
 import itertools
 import re
-import time
 from collections.abc import Mapping, Sequence
 
 from towline.batch.arrays import MAX_MEMBERS
@@ -30,13 +29,13 @@ _LINES = (
 
 
 def row_of(spec: JobSpec, job: str, user: str, ran_s: float | None, now_at: float) -> Row:
-    """`ran_s` is None for a job that waits."""
+    """`ran_s` is None for a job that waits. A date that is known is a Unix time, for the caller to format."""
     queue, nodes, runs = spec.queue or QueueJob(queue="slurm"), nodes_of(spec), ran_s is not None
     began_at, labels = now_at - (ran_s or 0), queue.variables
     directory = queue.directory or spec.input_path
 
     def date(at: float) -> str:
-        return time.strftime("%Y-%m-%dT%H:%M:%S", time.gmtime(at)) if runs else "N/A"
+        return str(int(at)) if runs else "N/A"
 
     def path(pattern: str) -> str:
         name = file_name(pattern, spec, queue, job, user) or "/dev/null"
@@ -123,7 +122,7 @@ def _folded(hosts: list[str], *, sorts: bool) -> str:
 
 
 def squeue(words: Sequence[str], env: Mapping[str, str], rows: Sequence[Row]) -> tuple[str, Sequence[Row]]:
-    options, _ = squeue_options(words)
+    options, _ = squeue_options(words, env)
     states, names = states_in(options.get("--states", "all")), options.get("--name", "").lower().split(",")
     shown = [row for row in _named(rows, options.get("--jobs", "").split(",")) if row["JobState"] in states]
     shown = [row for row in shown if "--name" not in options or row["JobName"].lower() in names]
@@ -131,7 +130,7 @@ def squeue(words: Sequence[str], env: Mapping[str, str], rows: Sequence[Row]) ->
 
 
 def sacct(words: Sequence[str], env: Mapping[str, str], rows: Sequence[Row]) -> tuple[str, Sequence[Row]]:
-    options, _ = sacct_options(words)
+    options, _ = sacct_options(words, env)
     states, names = states_in(options.get("--state", "all")), options.get("--name", "").split(",")
     shown = [row for row in _named(rows, options.get("--jobs", "").split(",")) if row["JobState"] in states]
     shown = [row for row in shown if "--name" not in options or row["JobName"] in names]

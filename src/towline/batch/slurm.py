@@ -85,6 +85,11 @@ def _set_open_mode(request: Request, text: str) -> None:
     if not text.lower().startswith(("a", "t")):
         raise CannotTake("must be append or truncate")
     request.appends = text.lower().startswith("a")
+    request.variables["SLURM_OPEN_MODE"] = text[0].lower()  # srun reads it
+
+
+def _set_overcommit(request: Request, text: str) -> None:
+    request.variables["SLURM_OVERCOMMIT"] = "1"  # srun reads it
 
 
 def _check_resources(request: Request, text: str) -> str:
@@ -118,6 +123,7 @@ OPTIONS = table(
         "-e --error": sets("error"),
         "-i --input": sets("input"),
         "--open-mode": Option(_set_open_mode),
+        "-O --overcommit": Option(_set_overcommit, "none"),
         "-D --chdir --workdir": sets("directory"),
         "--wrap": switch("wrap", "needed"),
         "-W --wait": switch("wait"),
@@ -134,7 +140,7 @@ OPTIONS = table(
         " -L --licenses --tmp --mincpus --sockets-per-node --cores-per-socket -B --extra-node-info --priority"
         " --time-min --deadline --delay-boot --wait-all-nodes --segment": unused(PLACES),
         "--exclusive --nice": unused(PLACES, "optional"),
-        "--contiguous -s --oversubscribe -O --overcommit --spread-job --use-min-nodes --reboot": unused(PLACES, "none"),
+        "--contiguous -s --oversubscribe --spread-job --use-min-nodes --reboot": unused(PLACES, "none"),
         "--gres": Option(_check_resources),
         "-b --begin": Option(_check_begin),
         "--mail-type --mail-user": unused(MAILS),

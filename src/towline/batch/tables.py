@@ -53,6 +53,11 @@ _SQUEUE_HEADINGS = {"JobName": "NAME", "UserId": "USER", "JobState": "STATE", "S
 _SQUEUE_HEADINGS |= {"ReasonList": "NODELIST(REASON)", "NumNodes": "NODES", "NumCPUs": "CPUS", "NumTasks": "TASKS"}
 _SQUEUE_HEADINGS |= {name: name.upper() for name in ("JobId", "NodeList", "StdOut", "StdErr")}
 _SQUEUE_HEADINGS |= {"BatchHost": "EXEC_HOST"}
+_SQUEUE_FILTERS = {"--states": "SQUEUE_STATES", "--name": "SQUEUE_NAMES", "--user": "SQUEUE_USERS"}
+_SQUEUE_FILTERS |= {"--partition": "SQUEUE_PARTITION", "--account": "SQUEUE_ACCOUNT"}
+_SQUEUE_LAYOUTS = {"--format": "SQUEUE_FORMAT", "--Format": "SQUEUE_FORMAT2"}
+# Among the options if the call chose no layout. One from a centre's profile may have fields that mean nothing here.
+_STANDING_LAYOUT = "standing layout"
 # sacct's headings, with their widths. A negative one aligns to the left.
 _SACCT_WIDTHS = {"JobID": -12, "JobIDRaw": -12, "User": 9, "ExitCode": 8, "NNodes": 8, "NTasks": 8, "NodeList": 15}
 _SACCT_WIDTHS |= {"Submit": 19, "Start": 19, "End": 19, "WorkDir": 20, "Reason": 22, "DerivedExitCode": 15}
@@ -113,13 +118,18 @@ def laid_out(layout: str, lines: Iterable[T], cell: Callable[[str, T], str]) -> 
     return "".join(map(filled, lines))
 
 
-def squeue_options(words: Sequence[str]) -> tuple[dict[str, str], list[str]]:
-    return read_options(
+def squeue_options(words: Sequence[str], env: Mapping[str, str]) -> tuple[dict[str, str], list[str]]:
+    """With the defaults that the caller's variables give."""
+    options, operands = read_options(
         words,
         "-j --jobs,-o --format,-O --Format,-u --users --user,-n --name,-t --states,-p --partition,-A --account"
         ",-S --sort,-M --clusters",
         "-h --noheader,--me,-a --all,-l --long,-r --array,--start,--noconvert,--local",
     )
+    has_layout = not options.keys().isdisjoint(("--format", "--Format", "--long", "--start"))
+    variables = _SQUEUE_FILTERS if has_layout else _SQUEUE_FILTERS | _SQUEUE_LAYOUTS
+    defaults = {option: env[name] for option, name in variables.items() if env.get(name)}
+    return defaults | options | ({} if has_layout else {_STANDING_LAYOUT: ""}), operands
 
 
 def squeue_table(options: Mapping[str, str], rows: Sequence[Row]) -> str:
@@ -133,6 +143,8 @@ def squeue_table(options: Mapping[str, str], rows: Sequence[Row]) -> str:
 
     def cell(field: str, row: Row | None) -> str:
         if not (name := _name_of(field)):
+            if _STANDING_LAYOUT in options:
+                return "N/A"
             raise Refusal(f"Towline's squeue does not know the field {field}")
         if row:
             return value_of(row, field, "short")
@@ -142,14 +154,17 @@ def squeue_table(options: Mapping[str, str], rows: Sequence[Row]) -> str:
     return heading * ("--noheader" not in options) + laid_out(layout, rows, cell)
 
 
-def sacct_options(words: Sequence[str]) -> tuple[dict[str, str], list[str]]:
-    return read_options(
+def sacct_options(words: Sequence[str], env: Mapping[str, str]) -> tuple[dict[str, str], list[str]]:
+    options, operands = read_options(
         words,
         "-j --jobs,-o --fields --format,--units,-u --uid --user,--name,-s --state,-S --starttime,-E --endtime"
         ",-M --cluster --clusters,--delimiter,-r --partition,-A --accounts --account",
         "-n --noheader,-X --allocations,-p --parsable,-P --parsable2,-a --allusers --allsteps,-l --long,-b --brief"
         ",-L --allclusters,-D --duplicates,--noconvert",
     )
+    if env.get("SACCT_FORMAT") and options.keys().isdisjoint(("--format", "--brief", "--long")):
+        options["--format"] = env["SACCT_FORMAT"]
+    return options, operands
 
 
 def sacct_table(options: Mapping[str, str], rows: Sequence[Row]) -> str:

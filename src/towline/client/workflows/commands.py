@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable, Mapping, Sequence
 
 from towline.batch import reports, tables
+from towline.batch.dates import date_text
 from towline.batch.request import CannotTake
 from towline.batch.slurm import signal_number
 from towline.batch.tables import Row
@@ -33,7 +34,7 @@ def sbatch(queue: Queue, words: Sequence[str]) -> Answer:
 
 
 def squeue(queue: Queue, words: Sequence[str]) -> Answer:
-    options, operands = tables.squeue_options(words)
+    options, operands = tables.squeue_options(words, os.environ)
     options.setdefault("--states", ",".join(UNENDED))
     ids, states = _ids_in([options.get("--jobs", ""), *operands]), tables.states_in(options["--states"])
     entries = queue.poll(_chooser(ids, options), 0.0 if len(ids) == 1 or not states <= set(UNENDED) else None)
@@ -43,7 +44,7 @@ def squeue(queue: Queue, words: Sequence[str]) -> Answer:
 
 
 def sacct(queue: Queue, words: Sequence[str]) -> Answer:
-    options, operands = tables.sacct_options(words)
+    options, operands = tables.sacct_options(words, os.environ)
     if operands:
         raise Refusal(f"Unknown arguments: {operands[0]}")
     ids, states = _ids_in([options.get("--jobs", "")]), tables.states_in(options.get("--state", "all"))
@@ -121,7 +122,9 @@ COMMANDS = {each.__name__: each for each in (sbatch, squeue, sacct, scancel, sco
 
 def row_now(entry: Entry) -> Row:
     def date(at: float | None) -> str:
-        return time.strftime("%Y-%m-%dT%H:%M:%S", time.localtime(at)) if at else "Unknown"
+        if not at:
+            return "Unknown"
+        return date_text(datetime.datetime.fromtimestamp(at).astimezone(), datetime.datetime.now(), os.environ)
 
     row, reason = dict(entry.row), re.sub(r"[\x00-\x20\x7f-\x9f|]+", " ", entry.reason) or "None"
     ran_s = max(0, int((entry.ended_at or time.time()) - entry.started_at)) if entry.started_at else 0

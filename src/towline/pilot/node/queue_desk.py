@@ -15,6 +15,7 @@ from collections.abc import Callable, Mapping, Sequence
 
 import msgspec
 
+from towline.batch.dates import DATE_FIELDS, LOCAL_TIME_FORMAT, date_text, read_local_time
 from towline.batch.next_jobs import NEVER_STARTS, SCRIPT_FILE, Caller, next_job, operands_of, wrapped
 from towline.batch.reports import REPORTS, read_options, row_of
 from towline.batch.request import CannotTake
@@ -38,6 +39,11 @@ _SCRIPT_BYTES = 130_000  # it comes back as one argument, and Linux allows 128 K
 _WITH_SCRIPT = "--towline-script"
 _READ_SCRIPT = (
     f't=$(head -c {_SCRIPT_BYTES + 1} -- "$1" && echo .) && shift && exec "$0" {_WITH_SCRIPT} "${{t%.}}" "$@"'
+)
+_WITH_TIMES = "--towline-times"
+_READ_TIMES = (
+    f't=$(for at in $1; do command -p date -d "@$at" "+{LOCAL_TIME_FORMAT}"; done); shift;'
+    f' exec "$0" {_WITH_TIMES} "$t" "$@"'
 )
 _MOST_POLLS = 5
 # Towline or the shell gives each job these anew.
@@ -94,7 +100,7 @@ class QueueDesk:
                     raise Refusal(f"its answer would exceed {_ANSWER_BYTES >> 10} KiB")
                 caller.send(answer)
             except (Refusal, UnicodeError) as problem:
-                words = " ".join([argv[0], *argv[3 if argv[1:2] == [_WITH_SCRIPT] else 1 :]])
+                words = " ".join([argv[0], *argv[3 if argv[1:2] in ([_WITH_SCRIPT], [_WITH_TIMES]) else 1 :]])
                 self._context.fail(f"a script called `{os.fsencode(words).decode(errors='replace')}`, but {problem}")
                 await loop.sock_recv(caller, 1)  # with no answer it cannot go on, and no cut can hold it
 
@@ -102,23 +108,31 @@ class QueueDesk:
         if words in (["--version"], ["-V"]) and name != "qsub":
             return _printing(f"{name} (Towline's stand-in)\n")
         if name in REPORTS:
-            return _printing(self._report(name, words, caller.env))
+            return self._report(name, words, caller.env)
         if name == "sbcast":
             return _broadcast(words, self._spec.input_path)
         if is_rank:
             raise Refusal("a rank cannot do that. Submit the script with --batch, so that it runs once")
         return self._submit(name, words, caller) if name in SUBMITTERS else self._cancel(name, words)
 
-    def _report(self, name: str, words: Sequence[str], env: Mapping[str, str]) -> str:
+    def _report(self, name: str, words: Sequence[str], env: Mapping[str, str]) -> list[str]:
+        """Only the job's own processes see its time zone. So if the answer has a date, the caller asks `date` first."""
+        times, words = (words[1], words[2:]) if words[:1] == [_WITH_TIMES] and words[1:] else (None, words)
         state, user = self.state, user_of(env)
         rows = [row_of(self._spec, state.id, user, state.ran_s, time.time())]
         submitted = (unpack(state.calls, index).spec for index in range(len(state.calls)))
         rows += [row_of(spec, spec.queue.alias, user, None, 0.0) for spec in submitted if spec.queue]
+        instants = {field: rows[0][field] for field in DATE_FIELDS if rows[0][field].isdecimal()}
+        if times is not None:
+            rows[0] |= _dates(list(instants), times, env)
         text, shown = REPORTS[name](words, env, rows)
+        if times is None and text != REPORTS[name](words, env, [rows[0] | dict.fromkeys(instants, ""), *rows[1:]])[0]:
+            asked = " ".join([str(int(time.time())), *instants.values()])
+            return ["/bin/sh", "-c", _READ_TIMES, f"{RUN_PATH}/launchers/{name}", asked, *words]
         state.polls += any(row is not rows[0] for row in shown)
         if state.polls > _MOST_POLLS:
             raise Refusal(f"it keeps asking about a job that it has submitted, and {NEVER_STARTS}")
-        return text
+        return _printing(text)
 
     def _submit(self, name: str, words: list[str], caller: Caller) -> list[str]:
         """The script is read by the job's own processes, which alone see its files."""
@@ -160,6 +174,15 @@ class QueueDesk:
 
 def _printing(text: str) -> list[str]:
     return ["/bin/sh", "-c", 'printf %s "$0"', text]
+
+
+def _dates(fields: Sequence[str], times: str, env: Mapping[str, str]) -> dict[str, str]:
+    """`times` has a line from `date` for the present, and then one for each field."""
+    try:
+        now, *others = map(read_local_time, times.splitlines())
+        return {field: date_text(at, now, env) for field, at in zip(fields, others, strict=True)}
+    except ValueError:
+        raise Refusal("the command `date` did not give the local time, which the answer needs") from None
 
 
 def _broadcast(words: Sequence[str], directory: str) -> list[str]:
