@@ -54,6 +54,7 @@ class Mirror:
     def __init__(self, server: Server, base: int) -> None:
         self.server = server
         self.heard = False  # it has shown that it holds nothing which this term must keep
+        self.had_proven_records = False  # when it was heard, a proven term had written it last
         self.revision = -1  # the newest revision that it has acknowledged in this term
         self.in_reach = True
         self.base: int | None = base  # None: it needs a refill

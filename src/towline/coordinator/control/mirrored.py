@@ -9,6 +9,7 @@ with one site, all are.
 - A term is *proven* once every witness has answered with no better records, and one of them has taken the term's
   number. It then holds all that was ever replicated, and no other proven term has its number. If the records were
   last proven at another site, or never, other mirrors may have been their witnesses, so all must answer.
+- A server that has been added, and has never acknowledged a commit, need not answer: see `witnesses.py`.
 - Records are ranked by their newest proven commit. So what an unproven term adds never hides a replicated commit.
 - But records that have halted never replace a copy that has got further: see `standing.py`.
 - A copy is checked against its checksum before it is used or passed on. A damaged one counts as empty, and with a
@@ -46,6 +47,7 @@ from towline.coordinator.control.lineage import (
 )
 from towline.coordinator.control.mirror import Claim, Mirror, ask_claim, read_all
 from towline.coordinator.control.standing import Standing
+from towline.coordinator.control.witnesses import WITNESSES_KEY, Witnesses
 from towline.coordinator.state.tables import META_KEY, read_meta
 from towline.host.backoff import growing_waits
 from towline.host.tasks import cancel_all, watched
@@ -59,7 +61,7 @@ log = logging.getLogger(__name__)
 MAX_SITES, SERVERS_PER_SITE = 3, 2
 REWRITE_ONE_MIRROR_EVERY_S = 3600.0
 _SITE_KEY = "~at"  # of the coordinator that last proved the records. Earlier releases stored none
-_OWN_KEYS = LINEAGE_KEY, LAST_COMMIT_KEY, _SITE_KEY
+_OWN_KEYS = LINEAGE_KEY, LAST_COMMIT_KEY, _SITE_KEY, WITNESSES_KEY
 
 
 def _lasting_id(records: Changes) -> str:
@@ -297,16 +299,18 @@ class MirroredTerm:
         self._progress = asyncio.Event()
         # Each with the event that wakes its sender.
         self._mirrors = {Mirror(server, first.revision): asyncio.Event() for server in servers}
-        self._witnesses = [mirror for mirror in self._mirrors if mirror.server in witnesses]
         proven_at = current.records.get(_SITE_KEY)
         has_same_witnesses = first.proven != (0, 0) and proven_at in (None, site.encode())
-        self._to_hear = self._witnesses if has_same_witnesses else list(self._mirrors)
+        listed = current.records.get(WITNESSES_KEY) if has_same_witnesses else None
+        self._witnesses = Witnesses([mirror for mirror in self._mirrors if mirror.server in witnesses], listed)
+        self._must_hear_all = not has_same_witnesses
         self._with_proof = {} if proven_at == site.encode() else {_SITE_KEY: site.encode()}
         self._tasks: list[asyncio.Task[None]] = []
 
     @property
     def unheard(self) -> list[Server]:
-        return [mirror.server for mirror in self._to_hear if not mirror.heard]
+        to_hear = list(self._mirrors) if self._must_hear_all else self._witnesses.to_hear
+        return [mirror.server for mirror in to_hear if not mirror.heard]
 
     async def begin(self) -> None:
         await self._write({})
@@ -373,7 +377,7 @@ class MirroredTerm:
             revision = self._lineage.revision + 1
             proven = (self.number, revision) if self._is_proven else self._lineage.proven
             if self._is_proven and self._first_proven == math.inf:
-                changes = {**changes, **self._with_proof}
+                changes = {**changes, **self._with_proof, **self._witnesses.record()}
             changes = {**changes, LAST_COMMIT_KEY: msgspec.msgpack.encode(LastCommit(self._lineage, list(changes)))}
             self._checksum.apply(changes)
             lineage = Lineage(self.number, revision, proven).with_checksum(self._checksum)
@@ -389,11 +393,16 @@ class MirroredTerm:
                 news.set()
 
     async def _prove(self) -> None:
-        while self.unheard or all(each.revision < 0 for each in self._witnesses):
+        while self.unheard or all(each.revision < 0 for each in self._witnesses.counting):
             await self._await_progress()
         self._is_proven = True
         try:
             await self._write({})
+            while not self._witnesses.are_all_counting:
+                if self._witnesses.advance(self._lineage.revision):
+                    await self._write(self._witnesses.record())
+                else:
+                    await self._await_progress()
         except Deposed:
             self._overtaken.set()
 
@@ -404,7 +413,7 @@ class MirroredTerm:
             news.set()
 
     def _is_replicated(self, revision: int) -> bool:
-        return any(witness.revision >= max(revision, self._first_proven) for witness in self._witnesses)
+        return any(each.revision >= max(revision, self._first_proven) for each in self._witnesses.counting)
 
     async def _mirrored(self) -> None:
         revision = self._lineage.revision
@@ -464,6 +473,8 @@ class MirroredTerm:
                 raise StoreError(f"it holds term {held.term}, revision {held.revision}", "fenced")
             if await _holds_more(mirror.server, held, self._standing):
                 raise StoreError("it holds records that have got further than these halted ones", "fenced")
+            if not mirror.heard:
+                mirror.had_proven_records = 0 < held.proven[0] == held.term
             # Two unproven terms may share a number, so equal marks do not always mean equal records.
             if held in self._lacking and 0 < held.proven[0] == held.term:
                 mirror.go_back(held.revision, self._lacking[held])
