@@ -201,6 +201,20 @@ class AcceptLoss(Message):
     """-> None. Admins only. Lets a coordinator that refuses everything as `behind` go on with the records it has."""
 
 
+class CheckStores(Message):
+    """-> StoresChecked. Admins only. With `without`, each new `token` has the stores audited."""
+
+    without: list[str] = []  # the sites that are to lose a store
+    token: str = ""
+
+
+class StoresChecked(Record):
+    absent: list[str]  # the sites with a store server that does not answer
+    is_auditing: bool = False  # the rest is not known yet: ask again with the same token
+    last_copies: int = 0  # inputs, checkpoints and outputs that only the sites of `without` are known to hold
+    jobs: list[JobId] = []  # some of those that they belong to
+
+
 class GetSites(Message):
     """-> list[SiteStatus]"""
 
@@ -242,6 +256,7 @@ Request = (
     | Pin
     | Drain
     | AcceptLoss
+    | CheckStores
     | GetSites
     | GetPilots
     | GetTimeline
@@ -300,4 +315,4 @@ def roots_of(specs: list[JobSpec]) -> list[Digest]:
     return list(dict.fromkeys(root for spec in specs for root in spec.roots))
 
 
-NOT_ABOUT_JOBS = (GetSites, GetPilots, Drain, AcceptLoss)
+NOT_ABOUT_JOBS = (GetSites, GetPilots, Drain, AcceptLoss, CheckStores)

@@ -28,13 +28,14 @@ from towline.coordinator.state.retention import Retention
 from towline.coordinator.state.rollback import RollbackRecovery
 from towline.coordinator.state.room import Room
 from towline.coordinator.state.site_saves import save_work
+from towline.coordinator.state.store_check import StoreCheck
 from towline.coordinator.state.store_maintenance import StoreMaintenance
 from towline.coordinator.state.submissions import Submissions
 from towline.coordinator.state.tables import Tables
 from towline.coordinator.state.traffic import Traffic
 from towline.coordinator.state.user_requests import UserRequests
 from towline.coordinator.state.views import Views
-from towline.protocol.api import NOT_ABOUT_JOBS, AcceptLoss, BeginUpload, Branch, Request, Rerun, Submit
+from towline.protocol.api import NOT_ABOUT_JOBS, AcceptLoss, BeginUpload, Branch, CheckStores, Request, Rerun, Submit
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.deployment import Deployment
 from towline.protocol.identity import Identity
@@ -79,6 +80,7 @@ class Coordinator:
         self._traffic = Traffic(context, replication)
         self._retention = Retention(context, agents, replication)
         self._maintenance = StoreMaintenance(context, replication)
+        self._store_check = StoreCheck(context, replication, self._maintenance)
         self._lifecycle = Lifecycle(context, agents, replication, self._retention, self._maintenance)
         self.deliveries = self._lifecycle.deliveries
         self._room = Room(context, replication, self._retention, self._lifecycle)
@@ -119,6 +121,8 @@ class Coordinator:
         self._rollback.require_current()
         if not isinstance(request, NOT_ABOUT_JOBS):
             self._rollback.require_checked()
+        if isinstance(request, CheckStores):
+            return self._store_check.answer(who, request)
         if who.is_person and isinstance(request, BeginUpload | Submit | Rerun | Branch):
             self._fencing.admit(who)
         return self._user_requests.answer(who, request)

@@ -32,6 +32,7 @@ class _Chores:
     probing: bool = False
     collecting_since_s: float | None = None
     auditing: bool = False
+    last_audit: tuple[float, bool] = (-math.inf, False)  # that has ended: when it began, and whether it succeeded
     collected_since_s: float = -math.inf  # when the last collection that has ended began
     probing_after_s: float = -math.inf  # the value of `collected_since_s` when the probe under way began
     spanned: set[str] = field(default_factory=set)  # the sites that jobs spanned at the last probe
@@ -162,6 +163,8 @@ class StoreMaintenance:
         context, chores, storage = self._context, self._chores[site], self._replication.storage[site]
         began_s = chores.collecting_since_s or context.now_s
         chores.collecting_since_s = None
+        if chores.auditing:
+            chores.last_audit = began_s, isinstance(result, Collected)
         # A collection that was slow only because of an outage must not put off the next for longer still.
         cost_s, chores.took_s = min(context.now_s - began_s, chores.took_s), context.now_s - began_s
         chores.rested_at_s = context.now_s + max(context.timing.collection_rest_s, cost_s / COLLECTION_DUTY)
@@ -215,6 +218,15 @@ class StoreMaintenance:
         if result.incomplete:
             self._survey()  # at once, or the site would look well for a moment
             context.wake_jobs()
+
+    def audit_all(self) -> None:
+        for chores in self._chores.values():
+            chores.audit_at_s = chores.rested_at_s = chores.probe_at_s = 0.0
+
+    def audit_since(self, site: str, since_s: float) -> bool | None:
+        """Whether an audit that began at that time or later has succeeded. None until one has ended."""
+        began_s, has_succeeded = self._chores[site].last_audit
+        return has_succeeded if began_s >= since_s else None
 
     @property
     def has_verdicts_left(self) -> bool:

@@ -1,0 +1,60 @@
+"""Tells `towline apply` what would be lost with the stores of some sites.
+
+The records alone cannot tell, since a disk may have been emptied a moment ago. So the other sites are audited first.
+"""
+
+from towline.coordinator.state.context import Context
+from towline.coordinator.state.replication import Replication
+from towline.coordinator.state.retention import counted_roots
+from towline.coordinator.state.store_maintenance import StoreMaintenance
+from towline.protocol.api import CheckStores, StoresChecked
+from towline.protocol.base import Digest, JobId, Refusal
+from towline.protocol.identity import Identity
+
+_MOST_NAMED = 10
+
+
+class StoreCheck:
+    def __init__(self, context: Context, replication: Replication, maintenance: StoreMaintenance) -> None:
+        self._context, self._replication, self._maintenance = context, replication, maintenance
+        self._token, self._asked_s = "", context.now_s
+
+    def answer(self, who: Identity, request: CheckStores) -> StoresChecked:
+        if who.role != "admin":
+            raise Refusal("only an admin may have the stores checked", "denied")
+        storage, leaving = self._replication.storage, set(request.without)
+        absent = [site for site, each in storage.items() if not each.has_all_servers]
+        if not leaving:
+            return StoresChecked(absent=absent)
+        if request.token != self._token:
+            self._token, self._asked_s = request.token, self._context.now_s
+            self._maintenance.audit_all()
+        others = storage.keys() - leaving - set(absent)
+        audits = {site: self._maintenance.audit_since(site, self._asked_s) for site in others}
+        if None in audits.values() or self._maintenance.has_verdicts_left:
+            return StoresChecked(absent=absent, is_auditing=True)
+        # An audit needs a witness. If the only one is a dead server that is to be replaced, the records must do.
+        has_excuse = not leaving.isdisjoint(absent)
+        sound = {site for site in others if (audits[site] or has_excuse) and storage[site].replaced_at_s is None}
+        count, jobs = self._dependents(leaving, sound)
+        return StoresChecked(absent=absent, last_copies=count, jobs=sorted(jobs, key=int)[:_MOST_NAMED])
+
+    def _dependents(self, leaving: set[str], sound: set[str]) -> tuple[int, set[JobId]]:
+        """How many roots have no sound copy elsewhere, and some of their jobs. The archive is judged by its groups."""
+        tables, storage = self._context.tables, self._replication.storage
+        archived = tables.archive.roots
+
+        def depends(root: Digest) -> bool:
+            holders = set(self._replication.holders(root))
+            return bool(holders & leaving) and all(root in storage[site].doubtful for site in holders & sound)
+
+        groups = [each for each in archived.groups() if leaving & set(each.sites) and sound.isdisjoint(each.sites)]
+        roots = {root for site in sound for root in storage[site].doubtful if root in archived and depends(root)}
+        examples = [*(next(group.roots()) for group in groups), *sorted(roots)][:_MOST_NAMED]
+        jobs = {name for root in examples for name in tables.archive.some_jobs_with(root)}
+        for job in tables.jobs.values():
+            for root in filter(depends, counted_roots(job, tables.specs[job.id])):
+                jobs.add(job.id)
+                if root not in archived:
+                    roots.add(root)
+        return len(roots) + sum(group.count for group in groups), jobs
