@@ -109,6 +109,7 @@ async def test_an_added_server_does_not_count_until_the_earlier_ones_know_of_it(
     stores.kill("b", 0)
     await stores.start("c", 0)
     await term.commit(changes(1))
-    assert await waits(replicated := asyncio.create_task(term.replicated()))
+    replicated = asyncio.create_task(term.replicated())
+    assert await waits(replicated)
     await stores.start("b", 0)
     await replicated
