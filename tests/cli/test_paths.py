@@ -230,12 +230,12 @@ def test_an_edit_to_a_file_that_the_job_left_alone_survives(user):
     assert files_in(user.cwd) == {"notes": "again", "lost": "1", "result": "b"}
 
 
-def test_a_fetch_replaces_earlier_results_but_sets_the_users_files_aside(user, tmp_path):
+def test_a_fetch_sets_the_users_files_and_another_jobs_results_aside(user, tmp_path):
     out = tmp_path / "out"
     user("fetch", *submit(user, "echo 1 | tee a b"), out)
     prepare(user, "echo edited > ../out/b; echo mine > ../out/c; echo 2 > ../out/d")
     assert f"{out}/b.yours" in user("fetch", *submit(user, "echo 2 | tee a b c d"), out).stderr
-    assert files_in(out) == {"a": "2", "b": "2", "c": "2", "d": "2", "b.yours": "edited", "c.yours": "mine"}
+    assert files_in(out) == dict.fromkeys("abcd", "2") | {"a.yours": "1", "b.yours": "edited", "c.yours": "mine"}
 
 
 def test_a_repeated_fetch_writes_only_what_is_missing(user, tmp_path):
@@ -255,13 +255,17 @@ def test_what_the_user_changed_is_not_removed(user):
     assert files_in(user.cwd) == {"d/a": "edited", "moved": "edited", "there": "1"}
 
 
-def test_earlier_results_do_not_pile_up(user):
-    for _ in range(3):
-        run(user, "echo $RANDOM > out", "--array", "1-3", "--output", "results")
-        assert sorted(files_in(user.cwd)) == [f"results/{member}/out" for member in "123"]
-    for member, job in enumerate(submit(user, "echo $RANDOM > out", "--array", "1-3"), 1):
+def test_earlier_results_are_kept_and_do_not_nest(user):
+    def results_of(runs):
+        names = ["out", "out.yours", "out.yours1", "out.yours2"][:runs]
+        return [f"results/{member}/{name}" for member in "123" for name in names]
+
+    for runs in (1, 2, 3):
+        run(user, f"echo {runs} > out", "--array", "1-3", "--output", "results")
+        assert sorted(files_in(user.cwd)) == results_of(runs)
+    for member, job in enumerate(submit(user, "echo 4 > out", "--array", "1-3"), 1):
         user("fetch", job, f"results/{member}")
-    assert sorted(files_in(user.cwd)) == [f"results/{member}/out" for member in "123"]
+    assert sorted(files_in(user.cwd)) == results_of(4)
 
 
 def test_a_members_folder_does_not_depend_on_the_jobs_that_are_fetched_with_it(user, tmp_path):
@@ -271,10 +275,12 @@ def test_a_members_folder_does_not_depend_on_the_jobs_that_are_fetched_with_it(u
     user("fetch", *ids, out)
     table.write_text("member,dt\n1,10\n2,25\n")
     [again], [plain] = submit(user, "echo {dt} > dt", "--parameters", table, "--array", 2), submit(user, "echo 0 > dt")
-    assert f"job {again} is in {out}/2" in user("fetch", again, out).stderr
-    assert files_in(out) == {"1/dt": "10", "2/dt": "25"}
+    assert f"job {again} is in {out}/job-{again}" in user("fetch", again, out).stderr
+    assert files_in(out) == {"1/dt": "10", "2/dt": "20", f"job-{again}/dt": "25"}
     assert f"job {plain} is in {out}/job-{plain}" in user("fetch", *ids, again, plain, out).stderr
-    assert files_in(out) == {"1/dt": "10", "2/dt": "25", f"job-{ids[1]}/dt": "20", f"job-{plain}/dt": "0"}
+    assert files_in(out) == {"1/dt": "10", "2/dt": "20", f"job-{again}/dt": "25", f"job-{plain}/dt": "0"}
+    user("wait", rerun := user("rerun", ids[1]).stdout.strip())
+    assert f"job {rerun} is in {out}/2" in user("fetch", rerun, out).stderr
     run(user, "echo {dt} > dt", "--parameters", table, "--array", 2, "--output", tmp_path / "by/{dt}")
     assert files_in(tmp_path / "by") == {"25/2/dt": "25"}
 

@@ -108,12 +108,12 @@ def test_output_that_cannot_be_written_fails_the_run_and_is_kept(towline, tmp_pa
 
 
 def test_run_needs_no_coordinator_once_the_files_are_back(towline, monkeypatch):
-    def write_back_and_lose_the_coordinator(client, *args, **options):
-        bring_back(client, *args, **options)
-        client.close()
+    def write_back_and_lose_the_coordinator(returns, *args, **options):
+        bring_back(returns, *args, **options)
+        returns._client.close()
 
-    bring_back = launch._bring_back
-    monkeypatch.setattr(launch, "_bring_back", write_back_and_lose_the_coordinator)
+    bring_back = launch.Returns.bring_back
+    monkeypatch.setattr(launch.Returns, "bring_back", write_back_and_lose_the_coordinator)
     monkeypatch.setattr(launch, "interrupt_on_signals", lambda: None)
     monkeypatch.chdir(towline.cwd)
     for name in ("TOWLINE_HOME", "XDG_STATE_HOME"):

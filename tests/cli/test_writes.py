@@ -39,7 +39,7 @@ def test_fetch_brings_them_back_once_and_keeps_the_users_edits(towline, tmp_path
     shell(tmp_path / "project", "echo mine | tee 1/old kept; echo other >> table")
     for _ in range(2):
         towline("fetch", job, tmp_path / "far/out")
-        expected = {"1/old": "new", "1/old.yours": "mine", "kept": "mine", "table": "head other row"}
+        expected = {"1/old": "new", "1/old.yours": "mine", "2/old": "head", "kept": "mine", "table": "head other row"}
         assert files_in(tmp_path / "project") == expected
     assert (tmp_path / "far/out/archive").readlink() == tmp_path / "project"
 

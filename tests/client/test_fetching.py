@@ -6,7 +6,6 @@ import random
 import subprocess
 import sys
 
-import msgspec
 import pytest
 
 from tests.support.memory_store import MemoryStore
@@ -38,10 +37,10 @@ class Store(MemoryStore):
             size += len(piece)
         return File(path, 0o644, 10**18 + size, size, extents)
 
-    async def fetch(self, entries, directory, job="1", fetch=None):
+    async def fetch(self, entries, directory, job="1", fetch=None, follows=()):
         """Returns the bytes that were sent."""
         before = self.sent_bytes
-        await write_job(fetch or Fetch(), self, job, Tree([]), Tree(entries), directory)
+        await write_job(fetch or Fetch(), self, job, Tree([], had=list(follows)), Tree(entries), directory)
         return self.sent_bytes - before
 
 
@@ -81,10 +80,10 @@ async def test_a_fetch_that_breaks_off_goes_on_where_it_was(tmp_path):
     entries = [await store.file(b"big", *pieces)]
     store.fails_after_bytes = store.sent_bytes + 30_000
     with pytest.raises(StoreError):
-        await store.fetch(entries, out)
+        await store.fetch(entries, out, follows=[0])
     assert (out / "big").read_bytes() == b"earlier"
     store.fails_after_bytes = float("inf")
-    assert await store.fetch(entries, out) == 10_000
+    assert await store.fetch(entries, out, follows=[0]) == 10_000
     assert contents(out) == {"big": b"".join(pieces)}
 
 
@@ -229,7 +228,7 @@ async def test_nor_is_a_fetched_file_and_a_changed_mode_is_no_edit(tmp_path):
     await store.fetch(first, out)
     edit_unseen(out / "edited", b"own")
     (out / "locked").chmod(0o600)
-    await store.fetch([msgspec.structs.replace(await store.file(b"", b"next"), path=f.path) for f in first], out, "2")
+    await store.fetch([await store.file(each.path, b"next") for each in first], out, "2", follows=[1])
     assert contents(out) == {"edited": b"next", "edited.yours": b"own", "locked": b"next"}
 
 
@@ -286,6 +285,7 @@ async def test_one_random_directory_after_another_is_fetched_into_the_same_place
             else:
                 path.symlink_to("nowhere")
         tree = await read_tree(store, await TreeUploader(store).put_directory(source))
+        tree.had = list(range(job))
         assert await write_job(Fetch(), store, str(job), tree, tree, out) == []
         assert contents(out).items() >= contents(source).items()
         assert not list(out.rglob(".towline-*"))

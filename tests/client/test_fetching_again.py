@@ -95,6 +95,7 @@ async def test_results_above_the_inputs_turn_nothing_into_a_link_to_itself_or_to
     await first.fetch(to=top)
     links = "ln -s ../grid grid; ln -s ../restart initial; ln -s ../data data; ln -s ../absent absent"
     second = await played(top, links, "echo newer | tee restart data/changed", name="2")
+    second.inputs.had = [1]
     for _ in range(2):
         assert await second.fetch(to=top) == []
         results = {name: text for name, text in files_in(top).items() if not name.startswith("run/")}
@@ -123,6 +124,7 @@ async def test_a_folder_keeps_the_mode_that_the_user_gave_it(top):
 
 async def test_a_result_that_the_user_made_private_stays_so_in_the_next_jobs_version(top):
     first, second = await played(top, "", "echo 1 > f"), await played(top, "", "echo 2 > f", name="2")
+    second.inputs.had = [1]
     await first.fetch(to=top / "out")
     (top / "out/f").chmod(0o600)
     await second.fetch(to=top / "out")
@@ -166,6 +168,7 @@ async def test_an_edit_between_the_two_versions_is_kept_after_a_kill(top, monkey
 @pytest.mark.parametrize("is_edited", [False, True])
 async def test_an_edit_that_moves_no_time_is_seen_though_the_earlier_job_is_gone(top, is_edited):
     first, second = await played(top, "", "echo first > f"), await played(top, "", "echo later > f", name="2")
+    second.inputs.had = [1]
     (out := top / "out").mkdir()
     subprocess.run(["mount", "-t", "tmpfs", "tmpfs", out], check=True)
     try:

@@ -301,13 +301,14 @@ esac
 """
 
 
-def test_run_removes_a_delivered_file_only_once_no_leg_can_need_it(lab, client, tmp_path):
+def test_run_leaves_a_delivered_file_that_a_later_leg_has_renamed_and_reads(lab, client, tmp_path):
     with chain_delivering_to_its_own_directory(lab, here := tmp_path / "in", RENAMING_LEG):
         last = leg_number(client, 3)
         wait_until((here / "previous").exists, 200)
         (tmp_path / "go").touch()
         client.put(last, tmp_path / "go")
-    assert {path.name: path.read_text() for path in here.glob("[hp]*")} == {"previous": "first\n", "hist.3": "first\n"}
+    expected = dict.fromkeys(["hist.1", "previous", "hist.3"], "first\n")
+    assert {path.name: path.read_text() for path in here.glob("[hp]*")} == expected
 
 
 REMAKING_LEG = """#!/bin/bash
@@ -315,16 +316,17 @@ REMAKING_LEG = """#!/bin/bash
 echo leg >> legs
 case $(wc -l < legs) in
   1) mkdir old again; echo first | tee hist.1 old/hist.2 again/hist.3 notes;;
-  2) mv hist.1 hist.aside; rm -r old again;;
+  2) mv hist.1 hist.aside; rm -r old again notes;;
   3) mv hist.aside hist.1; mkdir again;;
-  4) exit;;
+  4) rm hist.1; exit;;
 esac
 sbatch leg.sh
 """
 
 
-def test_run_clears_up_only_what_the_legs_have_removed_and_not_made_again(lab, client, tmp_path):
+def test_run_applies_the_legs_removals_but_not_to_what_was_delivered(lab, client, tmp_path):
     with chain_delivering_to_its_own_directory(lab, here := tmp_path / "in", REMAKING_LEG):
         pass
-    assert sorted(path.name for path in here.glob("[!.]*")) == ["again", "hist.1", "leg.sh", "legs", "notes"]
-    assert (here / "hist.1").read_text() == "first\n" and not os.listdir(here / "again")
+    names = {path.name for path in here.glob("[!.]*")}
+    assert names == {"again", "hist.1", "hist.aside", "leg.sh", "legs", "old"}
+    assert {(here / name).read_text() for name in ("hist.1", "hist.aside", "old/hist.2", "again/hist.3")} == {"first\n"}

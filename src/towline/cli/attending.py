@@ -21,6 +21,7 @@ import msgspec
 from towline.cli.common import as_ranges, note, show_live
 from towline.cli.late_inputs import LateInputs
 from towline.client import Client
+from towline.client.chains import cancel_chains
 from towline.client.following import Following
 from towline.client.session import default_home
 from towline.host import supervisor
@@ -55,24 +56,15 @@ def interrupt_on_signals() -> None:
     signal.pthread_sigmask(signal.SIG_SETMASK, mask)
 
 
-class Attendant:
-    def __init__(self, client: Client, inputs: Mapping[JobId, Path], following: Following) -> None:
-        """`inputs` has each job's input directory."""
-        self._client, self._ids, self._inputs = client, list(inputs), inputs
-        self._events: queue.SimpleQueue[int | Callable[[], None]] = queue.SimpleQueue()  # safe inside a handler
-        self._interrupted = self._cancelled = self._ended = self._shown = False
-        self._jobs: list[JobStatus] = []
-        # For each job that reports why it waits: its state, and since when.
-        self._waits: dict[JobId, tuple[str, float]] = {}
-        self._told: dict[str, float] = {}  # when each state was last explained
-        self._full_since_s: float | None = None
-        home = None if client.home.path == Home(default_home()).path else client.home.path
-        self._late_inputs = LateInputs(inputs, home, following.directories.values())
-        self._following, self._has_followed = following, threading.Event()
-        self._showing = threading.Thread(target=self._show_output, daemon=True)
+class Signals:
+    """What `run` has been told. It holds for all the jobs of a chain, which are attended a few at a time."""
+
+    def __init__(self) -> None:
+        self.events: queue.SimpleQueue[int | Callable[[], None]] = queue.SimpleQueue()  # safe inside a handler
+        self.is_stopping = self._interrupted = False
 
     @contextlib.contextmanager
-    def taking_signals(self) -> Iterator[None]:
+    def taking(self) -> Iterator[None]:
         earlier = {number: signal.signal(number, self._on_signal) for number in _heeded(_STOPPING + _PASSED_ON)}
         try:
             yield
@@ -85,10 +77,29 @@ class Attendant:
             if self._interrupted:
                 raise KeyboardInterrupt
             self._interrupted = True
-        self._events.put(number)
+        self.events.put(number)
+
+
+class Attendant:
+    def __init__(self, client: Client, inputs: Mapping[JobId, Path], following: Following, signals: Signals) -> None:
+        """`inputs` has each job's input directory."""
+        self._client, self._ids, self._inputs = client, list(inputs), inputs
+        self._signals, self._events = signals, signals.events
+        self._cancelled = self._ended = self._shown = False
+        self._jobs: list[JobStatus] = []
+        # For each job that reports why it waits: its state, and since when.
+        self._waits: dict[JobId, tuple[str, float]] = {}
+        self._told: dict[str, float] = {}  # when each state was last explained
+        self._full_since_s: float | None = None
+        home = None if client.home.path == Home(default_home()).path else client.home.path
+        self._late_inputs = LateInputs(inputs, home, following.directories.values())
+        self._following, self._has_followed = following, threading.Event()
+        self._showing = threading.Thread(target=self._show_output, daemon=True)
 
     def wait(self) -> tuple[list[JobStatus], bool]:
         """Returns the jobs once they have ended, and whether all their output has been shown."""
+        if self._signals.is_stopping:
+            self._cancel_all()
         self._showing.start()
         self._in_background(self._watch_jobs)
         self._in_background(self._show_files)
@@ -145,9 +156,12 @@ class Attendant:
 
     def _cancel(self, why: str) -> None:
         if not self._cancelled:
-            self._cancelled = True
             note(f"{why}: stopping, and bringing the files back as they stand")
-            self._in_background(lambda: self._client.cancel(self._ids, by_id=True))
+            self._cancel_all()
+
+    def _cancel_all(self) -> None:
+        self._cancelled = self._signals.is_stopping = True
+        self._in_background(lambda: cancel_chains(self._client, self._ids))
 
     def _pass_on(self, number: int) -> None:
         name = signal.Signals(number).name

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any
 
 import click
 
-from towline.cli.attending import Attendant, interrupt_on_signals
+from towline.cli.attending import Attendant, Signals, interrupt_on_signals
 from towline.cli.common import (
     as_ranges,
     connect,
@@ -24,9 +24,9 @@ from towline.cli.common import (
     progress_bar,
 )
 from towline.cli.custody import Custody
-from towline.cli.files import note_fetched, note_set_aside
 from towline.cli.job_options import NotingDashes, OptionsFirst, build_job, job_options
 from towline.cli.late_inputs import note_missed_inputs
+from towline.cli.returning import Returns
 from towline.cli.script_view import describe_script
 from towline.cli.stdin import (
     Stdin,
@@ -40,15 +40,13 @@ from towline.cli.stdin import (
 )
 from towline.client import Client, Job
 from towline.client.batch_jobs import read_batch_script, slots_of
-from towline.client.fetching.following import Chain, Stage
-from towline.client.following import Following
+from towline.client.chains import descendants
 from towline.client.placeholders import fill
 from towline.client.session import default_home
 from towline.embedded import create_embedded, temporary_deployment
 from towline.host.home import Home
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.jobs import JobSpec, JobStatus
-from towline.protocol.queue_calls import caller_of
 
 if TYPE_CHECKING:
     from towline.client.members import Member
@@ -83,35 +81,26 @@ def run(output: str | None, **options: Any) -> None:
         custody = Custody(home, lifeline)
         with custody.submitting(), progress_bar("Sending") as progress:
             ids = client.submit_members(members, job.key, progress, note)
-        by_id, places = dict(zip(ids, members, strict=True)), dict(zip(ids, destinations, strict=True))
-        jobs, is_whole, earlier_legs, chain = list[JobStatus](), True, dict[JobId, Path](), Chain()
+        inputs = {id: member.directory for id, member in zip(ids, members, strict=True)}
+        returns = Returns(client, dict(zip(ids, destinations, strict=True)), has_output=bool(output))
+        jobs, is_whole, signals = list[JobStatus](), True, Signals()
+        stack.enter_context(signals.taking())
         while ids:  # then those that these have submitted, and so on
-            following = Following(places, note, mirrors=not output, with_outputs=False, postpones_delivered=True)
-            attendant = Attendant(client, {id: member.directory for id, member in by_id.items()}, following)
-            stack.enter_context(attendant.taking_signals())
+            attendant = Attendant(client, {id: inputs[id] for id in ids}, returns.following(ids), signals)
             with custody.running(ids):
                 ended, output_was_shown = attendant.wait()
             with custody.delivering(ids, output_was_shown=output_was_shown):
                 has_missed_input = note_missed_inputs(client, ended, began_at)
                 _name_killed_processes(client, ended)
-                may_submit = job.batch or job.before or job.after
-                legs_follow = job.deliver and may_submit and _submitted_by(client, ids)
-                chain.stage = Stage.LEGS_FOLLOW if legs_follow else Stage.LAST_LEG
-                _bring_back(client, places, bool(output), chain)
-                if legs_follow:
-                    earlier_legs |= places
-                elif chain.spared and not output:
-                    chain.stage = Stage.CLEARING_UP
-                    _bring_back(client, earlier_legs, False, chain)
-                callers = _submitted_by(client, ids) if may_submit else {}
+                later = descendants(client, ids) if job.batch or job.before or job.after else []
+                returns.bring_back(ended, legs_follow=bool(later))
             jobs, is_whole = jobs + ended, is_whole and output_was_shown and not has_missed_input
-            by_id, places = (
-                {id: by_id[by] for id, by in callers.items()},
-                {id: places[by] for id, by in callers.items()},
-            )
-            if ids := list(callers):
+            for each, submitter in later:
+                inputs[each.id], returns.places[each.id] = inputs[submitter], returns.places[submitter]
+            if ids := [each.job.id for each in later]:
                 with custody.submitting():
-                    note(f"going on with job{'s' * (len(ids) > 1)} {as_ranges(ids)}, which the script has submitted")
+                    doing = "stopping" if signals.is_stopping else "going on with"
+                    note(f"{doing} job{'s' * (len(ids) > 1)} {as_ranges(ids)}, which the script has submitted")
         if may_come_late:
             refuse_late_stdin()
         exit_by_outcome(jobs, delivered=is_whole)
@@ -240,27 +229,9 @@ def _output_of(member: "Member", output: str) -> Path:
     return path if member.spec.member is None or has_member else path / str(member.spec.member)
 
 
-def _submitted_by(client: Client, ids: Sequence[JobId]) -> dict[JobId, JobId]:
-    """The jobs that these have submitted with `sbatch` or `qsub`, each with its caller."""
-    later = client.jobs(after=min(ids, key=int))
-    callers, wanted = {job.id: caller_of(job.alias) for job in later if job.alias}, set(ids)
-    return {job: caller for job, caller in callers.items() if caller in wanted}
-
-
 def _name_killed_processes(client: Client, jobs: Sequence[JobStatus]) -> None:
     """With no deployment, the history that names them ends with this command."""
     with contextlib.suppress(Refusal):  # this must not keep the results from being delivered
         for job in jobs[:_MOST_HISTORIES_READ]:
             for line in [line for line in client.story(job.id) if line.kind == "killed"][-1:]:
                 note(f"job {job.id}: {line.text}")
-
-
-def _bring_back(client: Client, destinations: dict[JobId, Path], whole: bool, chain: Chain) -> None:
-    with progress_bar("Fetching") as progress:
-        if whole and len(set(destinations.values())) == len(destinations):
-            return note_fetched(client.fetch_all(destinations, progress, chain=chain))
-        for job, directory in destinations.items():
-            if whole:
-                note_fetched(client.fetch_all({job: directory}, progress, chain=chain))
-            else:
-                note_set_aside(client.update_inputs(job, directory, progress, note, chain))

@@ -2,11 +2,12 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import functools
 import os
 import secrets
+from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
-from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
 
@@ -14,10 +15,10 @@ from msgspec.structs import replace
 
 from towline.client.fetching import branch_writes
 from towline.client.fetching.destination import Fetch, Part, write_job
-from towline.client.fetching.following import Chain, Stage
+from towline.client.fetching.following import Chain
 from towline.client.fetching.merging import OnConflict
 from towline.client.fetching.receipts import deployment_of
-from towline.client.fetching.record import Holder, Owner, count_if_whole, prune_records
+from towline.client.fetching.record import Owner, count_if_whole, identity_of, prune_records
 from towline.client.fetching.view import written_directories
 from towline.client.session import Session
 from towline.host.tasks import for_each
@@ -26,7 +27,7 @@ from towline.protocol.base import Refusal
 from towline.protocol.jobs import ENDED, JobStatus
 from towline.protocol.snapshot import Snapshot, decode_snapshot
 from towline.store.api import Reader, StoreError
-from towline.store.tree import Progress, Tree, read_tree
+from towline.store.tree import Progress, SubmitterPaths, Tree, read_tree
 from towline.store.tree_namespace import Namespace
 from towline.store.tree_patterns import Patterns
 
@@ -72,7 +73,7 @@ async def at_newest(session: Session, job: JobStatus, read: Callable[[JobStatus]
             job = newer
 
 
-@dataclass
+@dataclasses.dataclass
 class Fetched:
     jobs: list[JobStatus]  # each as it was when its files were read
     set_aside: list[Path]  # the new names of your files that were in the way
@@ -157,17 +158,20 @@ async def _write(session: Session, shared: Fetch, job: JobStatus, directory: Pat
     """Writes the job's committed files, which are its inputs if it has no checkpoint yet."""
     if not job.inputs:
         return []
-    first_id, submitted_at = job.goes_on_from or (job.id, job.submitted_at)
-    identity = f"{first_id} {submitted_at} {job.inputs.root}"
+    identity, goes_on = identity_of(job), job.state not in ENDED
     shared.own_jobs.update([identity] if job.user == session.network.identity.name else [])
     shared.rerun_of[identity], shared.deployment = job.rerun_of, deployment_of(session.network.home)
     shared.datasets = [path for paths in session.network.deployment.datasets.values() for path in paths.values()]
     reader, root = session.store.reader(job.inputs.sites), os.path.realpath(os.fsencode(directory))
     owners = {job.id: Owner.JOB} if job.member is None else {str(job.member): Owner.MEMBER}
-    owner, holder = owners.get(directory.name, Owner.UNKNOWN), Holder(job.name, job.submitted_at)
+    owner = owners.get(directory.name, Owner.UNKNOWN)
+    places = _delivery_places(job)
+    part = Part(shared.follows and goes_on, delivered=places, postponed=places if goes_on else {}, status=job)
     if not job.snapshot:
         inputs = await read_tree(reader, job.inputs.root)
-        return await write_job(shared, reader, identity, inputs, inputs, directory, owner=owner, holder=holder)
+        if inputs.paths and identity not in shared.own_jobs:
+            _confine(inputs.paths)
+        return await write_job(shared, reader, identity, inputs, inputs, directory, "", None, owner, part)
     version = f"{identity} {job.snapshot.root} {shared.patterns.include} {shared.patterns.exclude}"
     if not shared.mirrors and (count := await asyncio.to_thread(count_if_whole, root, version)) is not None:
         # The trees are not downloaded, since for many small files they are a large part of the data.
@@ -181,31 +185,36 @@ async def _write(session: Session, shared: Fetch, job: JobStatus, directory: Pat
         except StoreError as error:
             inputs, reader = _without_inputs(shared, job, output, root, error), output_reader
         if inputs.paths and identity not in shared.own_jobs:  # another user's job must not choose where files go
-            inputs.paths.written = []
+            _confine(inputs.paths)
         if inputs.paths and job.branched_from:
             if (outside := await asyncio.to_thread(branch_writes.written_outside, inputs, output)).entries:
                 await write_job(shared, output_reader, identity, Tree([]), outside, directory / branch_writes.FOLDER)
-            inputs.paths.written, inputs.paths.shared_targets = [], inputs.paths.targets
+            _confine(inputs.paths)
         if shared.replays:
             inputs.supplied, inputs.given = sorted(set(inputs.supplied).difference(inputs.given)), []
         if delivered := Patterns([each.pattern for each in job.deliveries]):
             output.rewritten += await asyncio.to_thread(_delivered_whole, delivered, output)
+            if goes_on and shared.postpones_delivered:
+                part = dataclasses.replace(part, postponed=places | {root: delivered})
         write = functools.partial(write_job, shared, output_reader, identity, inputs, output)
-        goes_on = job.state not in ENDED
         written = written_directories(inputs.paths, root) if inputs.paths else []
-        part = Part(shared.follows and goes_on, delivered=delivered, postponed=_postponed(shared, job, root))
-        is_all = not written and shared.chain.stage is Stage.LAST_LEG
-        set_aside = await write(directory, version if is_all else "", reader, owner, holder, part)
+        set_aside = await write(directory, "" if written or part.postponed else version, reader, owner, part)
+        part = dataclasses.replace(part, is_interim=goes_on, is_written_directory=True)
         for top in written:
-            part = Part(is_interim=goes_on, is_written_directory=True)
             set_aside += await write(Path(os.fsdecode(top)), "", reader, part=part)
         return set_aside
 
 
-def _postponed(shared: Fetch, job: JobStatus, root: bytes) -> Patterns:
-    """A file that is written here early could be in the way of its own delivery."""
-    here = (each for each in job.deliveries if os.path.realpath(os.fsencode(each.directory)) == root)
-    return Patterns([each.pattern for each in (job.deliveries if shared.postpones_delivered else here)])
+def _confine(paths: SubmitterPaths) -> None:
+    """Nothing will be written outside the directory that the job is fetched to."""
+    paths.written, paths.shared_targets = [], paths.targets
+
+
+def _delivery_places(job: JobStatus) -> dict[bytes, Patterns]:
+    patterns = defaultdict(list)
+    for each in job.deliveries:
+        patterns[os.path.realpath(os.fsencode(each.directory))].append(each.pattern)
+    return {directory: Patterns(of_directory) for directory, of_directory in patterns.items()}
 
 
 def _delivered_whole(patterns: Patterns, output: Tree) -> list[int]:

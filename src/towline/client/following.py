@@ -1,16 +1,18 @@
 """Keeps directories up to date with each of their jobs' checkpoints that counts."""
 
+import asyncio
 import dataclasses
 from collections.abc import AsyncIterator, Callable, Mapping
 from pathlib import Path
 
 from towline.client.download import Fetched, folders_of_results, write_all
 from towline.client.fetching.destination import Fetch
+from towline.client.fetching.following import Chain
 from towline.client.fetching.merging import OnConflict
 from towline.client.output import changes
 from towline.client.session import Session
 from towline.protocol.base import Digest, JobId, Refusal
-from towline.protocol.jobs import ENDED
+from towline.protocol.jobs import ENDED, JobStatus
 from towline.store.api import StoreError
 from towline.store.tree_patterns import Patterns
 
@@ -24,6 +26,9 @@ class Following:
     mirrors: bool = False  # as in `Fetch`
     postpones_delivered: bool = False  # likewise
     with_outputs: bool = True  # otherwise the caller writes those
+    # It is given the jobs that have ended before a checkpoint is written, since that may build on their outputs.
+    catch_up: Callable[[list[JobStatus]], object] = lambda _: None
+    chain: Chain = dataclasses.field(default_factory=Chain)
 
     async def steps(self, session: Session) -> AsyncIterator[Fetched]:
         """A checkpoint that cannot be written is passed over with a note, since a later one or the output follows."""
@@ -35,6 +40,7 @@ class Following:
             if due := [(job, self.directories[job.id]) for job in going if roots.get(job.id) != written.get(job.id)]:
                 written |= roots
                 try:
+                    await asyncio.to_thread(self.catch_up, [job for job in jobs if job.state in ENDED])
                     yield await write_all(session, due, self._new_fetch())
                 except (OSError, Refusal, StoreError) as error:
                     if (kind := getattr(error, "code", "")) not in told:
@@ -48,5 +54,5 @@ class Following:
     def _new_fetch(self) -> Fetch:
         fetch = Fetch(mirrors=self.mirrors, follows=True, on_conflict=self.on_conflict, patterns=self.patterns)
         fetch.results = folders_of_results(list(self.directories.values()))
-        fetch.postpones_delivered = self.postpones_delivered
+        fetch.postpones_delivered, fetch.chain = self.postpones_delivered, self.chain
         return fetch

@@ -10,12 +10,12 @@ import msgspec
 from blake3 import blake3
 
 from towline.batch.request import Request
-from towline.client.fetching.record import load_record, written_by_runs
+from towline.client.fetching.record import identity_of, load_record, written_by_runs
 from towline.client.names import NUMBERS
 from towline.client.placeholders import Values, fill
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.jobs import ENDED, InputFrom, JobSpec, JobStatus
-from towline.protocol.queue_job import Ending
+from towline.protocol.queue_job import Ending, Received
 from towline.store.tree_patterns import Patterns
 
 _PATTERN = r"(?:[^:]|:[\d?*]{1,2}:[\d?*]{1,2})+"  # with the colons of a time of day, as in WRF's names
@@ -72,13 +72,22 @@ class Needs:
         Patterns([found["pattern"]])
         return _Taken(found["jobs"], found["pattern"], found["to"] or ".")
 
-    def put_into(self, spec: JobSpec, jobs: dict[str, list[JobStatus]], own: Sequence[JobStatus] = ()) -> None:
-        """`jobs` has those of each of `words`. `own` are the user's jobs of the `groups`."""
+    def put_into(
+        self,
+        spec: JobSpec,
+        jobs: dict[str, list[JobStatus]],
+        own: Sequence[JobStatus] = (),
+        received: Received | None = None,
+    ) -> None:
+        """`jobs` has those of each of `words`. `own` are the user's jobs of the `groups`.
+
+        With a dependency, `received` is what the input directory has had.
+        """
         if spec.queue:
             spec.queue.follows = {
                 each.id: ending for word, ending in self._follows.items() for each in _meant(word, jobs[word], own)
             }
-            namesakes = _namesakes(spec, own) if self.is_singleton else []
+            namesakes = _namesakes(spec, own, received) if self.is_singleton and received else []
             follows = dict.fromkeys(namesakes, _ANY) | spec.queue.follows
             spec.queue.follows = {id: ending for id, ending in follows.items() if not self.is_settled(id, ending)}
         named = (job.id for word in self._plain_words for job in jobs[word])
@@ -98,16 +107,22 @@ def _meant(word: str, named: list[JobStatus], own: Sequence[JobStatus]) -> list[
     return [each for each in own if each.array_id == word] or named
 
 
-def _namesakes(spec: JobSpec, own: Sequence[JobStatus]) -> list[JobId]:
-    """Those that have yet to end. Also the last from this directory, until its files have been fetched to there."""
+def _namesakes(spec: JobSpec, own: Sequence[JobStatus], received: Received) -> list[JobId]:
+    """Those that have yet to end, and each from this directory whose changes are not all there."""
     namesakes = [each for each in own if each.name == spec.name]
-    followed = [each.id for each in namesakes if each.state not in ENDED]
-    if from_here := [each for each in namesakes if each.input_path == spec.input_path]:
-        last, directory = max(from_here, key=lambda each: int(each.id)), os.fsencode(spec.input_path)
-        written = written_by_runs(directory) | load_record(directory).written
-        if not any(each.job.partition(" ")[0] == last.id and not each.is_interim for each in written.values()):
-            followed += [each.id for each in _meant(last.array_id or last.id, [last], own)]
-    return followed
+    had = {str(id) for first, last in received.whole for id in range(first, last + 1)}
+    had.update(id for each in namesakes for id in each.rerun_of)  # their reruns stand for them
+    lacking = [each for each in namesakes if each.input_path == spec.input_path and each.id not in had]
+    last_fetched = _last_fetched_without_marks(namesakes, received.directory)
+    followed = {each.id for each in lacking if int(each.id) > last_fetched}
+    return [each.id for each in namesakes if each.state not in ENDED or each.id in followed]
+
+
+def _last_fetched_without_marks(jobs: Sequence[JobStatus], directory: bytes) -> int:
+    """Earlier releases recorded only who wrote each file, and took the last such job to stand for those before it."""
+    written = written_by_runs(directory) | load_record(directory).written if jobs else {}
+    fetched = {each.job for each in written.values() if not each.is_interim}
+    return max((int(each.id) for each in jobs if identity_of(each) in fetched), default=0)
 
 
 def _directory_for(text: str, giver: JobStatus) -> str:

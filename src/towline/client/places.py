@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-from towline.client.fetching.record import Owner, has_record, load_record
+from towline.client.fetching.record import Owner, has_record, identity_of, is_earlier_try, load_record
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.jobs import JobStatus
 
@@ -13,7 +13,7 @@ from towline.protocol.jobs import JobStatus
 def places_in(directory: Path, jobs: Sequence[JobStatus]) -> dict[JobId, Path]:
     """A member's folder has its number, and any other job's its id. A job that cannot have that gets `job-ID`.
 
-    So a folder never passes from a member to another member or to a plain job. A lone job goes to the directory itself,
+    So a member's folder passes only to a rerun of that job. A lone job goes to the directory itself,
     unless earlier fetches have filled that with folders.
     """
     if len(jobs) == 1 and not _has_folders(directory, jobs[0]):
@@ -27,10 +27,8 @@ def places_in(directory: Path, jobs: Sequence[JobStatus]) -> dict[JobId, Path]:
         own, apart = directory / str(job.id if job.member is None else job.member), directory / f"job-{job.id}"
         if job.member is None:
             is_free = _owner_of(own) is Owner.JOB or not (has_members or has_record(_real(apart)))
-        else:  # of a member that was run again, the newest job. Two arrays have no order
-            same = rivals[job.member]
-            is_free = job.id == max((each.id for each in same), key=int) and all(e.name == job.name for e in same)
-            is_free = is_free and not (len(jobs) == 1 and _is_anothers(own, job))
+        else:
+            is_free = _may_take(own, job, rivals[job.member])
             if is_free and _owner_of(own) is Owner.JOB:
                 raise Refusal(
                     f"{own} holds job {job.member}, so member {job.member} cannot go there. Choose another directory"
@@ -39,12 +37,14 @@ def places_in(directory: Path, jobs: Sequence[JobStatus]) -> dict[JobId, Path]:
     return places
 
 
-def _is_anothers(folder: Path, job: JobStatus) -> bool:
-    """Whether it holds a member of another array, or a newer job for this member."""
-    record = load_record(_real(folder))
-    if not (record.holder and _owner_of(folder) is Owner.MEMBER):
-        return False
-    return record.holder.name != job.name or record.holder.submitted_at > job.submitted_at
+def _may_take(folder: Path, job: JobStatus, rivals: Sequence[JobStatus]) -> bool:
+    """Whether only this job and its earlier tries have been fetched to a member's folder, or are to be now."""
+    identity, record = identity_of(job), load_record(_real(folder))
+    holders = {each.job for real, each in record.written.items() if os.path.lexists(real)}
+    others = holders - {identity} if record.owner is not Owner.JOB else set()  # the caller refuses a plain job's
+    is_newest_try = all(each.id in (job.id, *job.rerun_of) for each in rivals)
+    is_unrivalled = is_newest_try or (identity in holders and not any(job.id in each.rerun_of for each in rivals))
+    return is_unrivalled and all(is_earlier_try(other, identity, job.rerun_of) for other in others)
 
 
 def _has_folders(directory: Path, job: JobStatus) -> bool:

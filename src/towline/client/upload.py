@@ -14,7 +14,7 @@ from pathlib import Path
 import msgspec
 
 from towline.client.datasets import Dataset, store_files, survey_dataset
-from towline.client.fetching.receipts import deployment_of, write_receipts
+from towline.client.fetching.receipts import deployment_of, received_by, received_throughout, write_receipts
 from towline.client.known_digests import KnownDigests
 from towline.client.members import Member
 from towline.client.names import find_jobs, jobs_of_groups, read_words
@@ -25,7 +25,8 @@ from towline.programs.environment import lasting_settings
 from towline.programs.text_inputs import holds_private_key, text_inputs
 from towline.protocol.api import BeginUpload, Submit, UploadPlan, Withdraw, roots_of
 from towline.protocol.base import Digest, JobId, Refusal
-from towline.protocol.jobs import JobSpec
+from towline.protocol.jobs import JobSpec, JobStatus
+from towline.protocol.queue_job import Received
 from towline.protocol.settings import SETTINGS_FILE
 from towline.protocol.software import COPIES, KEYS_PATH
 from towline.store.api import Data, digest_of
@@ -65,6 +66,8 @@ class Submission:
         self._once = secrets.token_hex(16)
         self._key, self._may_repeat = key or self._once, bool(key)
         self._plan: UploadPlan | None = None
+        self._named: list[JobStatus] = []  # the jobs that the members' dependencies may mean
+        self._received: dict[bytes, Received] = {}  # by directory, as it was before any file was read
 
     async def check(self) -> tuple[dict[_Sent, Scanned], bool]:
         """Raises the Refusal that submitting would, before any byte is sent.
@@ -113,6 +116,7 @@ class Submission:
             with contextlib.suppress(OSError, Refusal):
                 await self.withdraw()  # which frees the room
             raise
+        await asyncio.to_thread(self._allow_for_fetches_meanwhile, specs)
         request = Submit(key=key, specs=specs, uploaded_to=site, listed=_is_listed(specs), once=self._once)
         ids = await session.leader.call(request, list[JobId])
         if self._may_repeat:
@@ -163,9 +167,34 @@ class Submission:
             found, missing = await find_jobs(self._session, names, missing_ok=True), refusal
         jobs = {word: [found[name] for name in names if name in found] for word, names in meanings.items()}
         own = await jobs_of_groups(self._session, {group for spec, needs in needing for group in needs.groups(spec)})
-        for spec, needs in needing:
-            needs.put_into(spec, jobs, own)
+        self._named = [*found.values(), *own]
+        await asyncio.to_thread(self._put_needs, jobs, own)
         return missing
+
+    def _put_needs(self, jobs: dict[str, list[JobStatus]], own: list[JobStatus]) -> None:
+        directory_of = {job.id: job.input_path for job in self._named}
+        for member in self._members:
+            if not (needs := member.needs):
+                continue
+            spec = member.spec
+            needs.put_into(spec, jobs, own, self._received_by(spec.input_path) if needs.has_dependency else None)
+            if spec.queue and spec.queue.follows:
+                tops = {spec.input_path, *member.writes, *(directory_of[id] for id in spec.queue.follows)}
+                spec.queue.received = [self._received_by(top) for top in sorted(tops) if top]
+
+    def _received_by(self, directory: str) -> Received:
+        if (real := os.path.realpath(os.fsencode(directory))) not in self._received:
+            self._received[real] = self._read_marks(real)
+        return self._received[real]
+
+    def _read_marks(self, directory: bytes) -> Received:
+        return received_by(directory, deployment_of(self._session.network.home), self._named)
+
+    def _allow_for_fetches_meanwhile(self, specs: Sequence[JobSpec]) -> None:
+        """A fetch leaves its mark before it adds a line, so the marks now show all lines that may have been read."""
+        now = {real: received_throughout(before, self._read_marks(real)) for real, before in self._received.items()}
+        for queue in filter(None, (spec.queue for spec in specs)):
+            queue.received = [now[each.directory] for each in queue.received]
 
 
 class _Discarding:

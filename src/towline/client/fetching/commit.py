@@ -15,7 +15,7 @@ from towline.client.fetching.appending import Appends, append, pieces_in
 from towline.client.fetching.contents import fingerprint
 from towline.client.fetching.folders import Folders
 from towline.client.fetching.plan import FileStep, Plan, Planner, Way, changed_ranges
-from towline.client.fetching.record import Written, changing_files_in
+from towline.client.fetching.record import changing_files_in
 from towline.client.fetching.transfer import (
     changed_meanwhile,
     copy_range,
@@ -117,6 +117,10 @@ class Commit:
     def _add_lines(self, appends: Appends, steps: list[FileStep]) -> None:
         for step in steps:
             with naming(step.names[0]):
+                if step.adding and step.adding.makes_file:
+                    with contextlib.suppress(FileExistsError):
+                        os.close(os.open(step.names[0], os.O_CREAT | os.O_EXCL | os.O_WRONLY, 0o600))
+                        os.chmod(step.names[0], step.file.mode & self._planner.mode_bits)
                 appends.intend(step)
         appends.save_intentions(steps, is_last_copy=self._planner.is_run and not self._planner.is_interim)
         try:
@@ -298,13 +302,11 @@ class Commit:
             os.symlink(link.target, draft)
         os.utime(draft, ns=both_times(link.mtime_ns), follow_symlinks=False)
         self._replace(link.path, draft)
-        self._record.written[link.path] = Written(
-            link, self._planner.job, link.mtime_ns, is_interim=self._planner.is_interim
-        )
+        self._record.written[link.path] = self._planner.written_link(link)
 
     def _note(self, real: bytes, step: FileStep, hashed: str, *, is_merged: bool = False) -> None:
         status = os.lstat(real)
-        written = self._record.written[real] = step.written(real, self._planner.job)
+        written = self._record.written[real] = step.written(real, self._planner.descent)
         written.mtime_ns, written.ctime_ns = mtime_of(status), status.st_ctime_ns
         written.fingerprint, written.is_merged = hashed, is_merged
 

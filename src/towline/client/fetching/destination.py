@@ -4,7 +4,7 @@ import asyncio
 import functools
 import os
 import stat
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -15,18 +15,17 @@ from towline.client.fetching.choice import narrowed
 from towline.client.fetching.commit import Commit
 from towline.client.fetching.contents import Contents
 from towline.client.fetching.folders import close_opened
-from towline.client.fetching.following import Chain, Stage
+from towline.client.fetching.following import Chain
 from towline.client.fetching.merging import OnConflict, settle_conflicts
 from towline.client.fetching.plan import Plan, Planner, Way
+from towline.client.fetching.receipts import Arrival, Had
 from towline.client.fetching.record import (
     Changing,
-    Holder,
+    Descent,
     Owner,
     Record,
-    Written,
     has_record,
     is_as,
-    is_earlier_try,
     load_record,
     retire_record,
     save_record,
@@ -40,6 +39,7 @@ from towline.client.fetching.transfer import LocalCopies, Transfer, naming
 from towline.client.fetching.view import Items, View
 from towline.host.tasks import uninterrupted
 from towline.protocol.base import JobId, Refusal
+from towline.protocol.jobs import ENDED, JobStatus
 from towline.store.api import Reader
 from towline.store.times import mtime_of
 from towline.store.tree import Directory, Progress, Symlink, Tree, is_within
@@ -88,8 +88,9 @@ class Part:
 
     is_interim: bool = False  # they are a checkpoint's, which the directory follows
     is_written_directory: bool = False  # it is one of `--writes`, and gets the job's changes to it
-    delivered: Patterns = field(default_factory=Patterns)  # those of `--deliver`
-    postponed: Patterns = field(default_factory=Patterns)  # the files that wait for the output
+    delivered: Mapping[bytes, Patterns] = field(default_factory=dict)  # those of `--deliver`, by real directory
+    postponed: Mapping[bytes, Patterns] = field(default_factory=dict)  # likewise, the files that wait for the output
+    status: JobStatus | None = None  # the job's, for the marks in the directory's receipts
 
 
 async def write_job(
@@ -102,7 +103,6 @@ async def write_job(
     version: str = "",
     inputs_reader: Reader | None = None,
     owner: Owner = Owner.UNKNOWN,
-    holder: Holder | None = None,
     part: Part = Part(),
 ) -> list[Path]:
     """Writes the job's files, and returns the new names of the user's files that were in the way.
@@ -113,16 +113,36 @@ async def write_job(
     root = os.path.realpath(os.fsencode(directory))
     with naming(root):
         os.makedirs(root, exist_ok=True)
+    descent = Descent(job, fetch.rerun_of.get(job, ()), fetch.deployment, frozenset(map(str, inputs.had)))
+    is_own_place = part.is_written_directory or bool(inputs.paths and inputs.paths.directory == root)
     async with taking_turns(root):
+        arrival = None
+        if part.status and is_own_place:
+            arrival = await asyncio.to_thread(Arrival, root, fetch.deployment, part.status, inputs.had)
+        had = dict.fromkeys(inputs.had if fetch.replays else fetch.chain.had.get(root, ()), Had.ALL)
+        had = arrival.had | had if arrival else had
+        viewing = functools.partial(
+            View,
+            inputs,
+            destination=root,
+            patterns=fetch.patterns,
+            is_written_directory=part.is_written_directory,
+            had=had if is_own_place else None,
+        )
         attempts, contents = 0, Contents([*filter(None, [inputs_reader]), reader])
         edited, diverged, replaced = set[bytes](), set[bytes](), set[bytes]()
         while True:
             await contents.settle(record := await asyncio.to_thread(load_record, root))
             close_opened(record)
             if not part.is_written_directory:
-                record.owner, record.holder = owner, holder
-            view = await asyncio.to_thread(View, inputs, output, root, fetch.patterns, part.is_written_directory)
-            planning = functools.partial(_plan, fetch, job, part, view, record, edited, diverged, replaced)
+                record.owner = owner
+            view = await asyncio.to_thread(viewing, output)
+            changes_copy = fetch.mirrors and fetch.chain.is_copy and not is_own_place
+            start = await asyncio.to_thread(viewing, inputs) if changes_copy else None
+            carried = arrival.carried if arrival else set()
+            planning = functools.partial(
+                _plan, fetch, descent, part, view, start, record, edited, diverged, replaced, carried
+            )
             planner, plan = await asyncio.to_thread(planning)
             if await following.recognise_dropped(planner, plan, contents):
                 planner, plan = await asyncio.to_thread(planning)
@@ -134,7 +154,7 @@ async def write_job(
             if fetch.datasets:
                 await asyncio.to_thread(refuse_to_move, fetch.datasets, plan, root)
             try:
-                set_aside = await _attempt(fetch, reader, planner, plan, version)
+                set_aside = await _attempt(fetch, reader, planner, plan, version, arrival, view)
             except Refusal as refusal:
                 if refusal.code != "changed_meanwhile" or (attempts := attempts + 1) == _ATTEMPTS:
                     raise
@@ -146,31 +166,48 @@ async def write_job(
                 ]
                 if planner.updates and not (fetch.patterns or part.is_interim):
                     fetch.missed += planner.linked_from_elsewhere(view.unkept)
+                await asyncio.to_thread(_note_arrival, fetch, part, inputs, planner, plan, arrival)
                 return set_aside
+
+
+def _note_arrival(
+    fetch: Fetch, part: Part, inputs: Tree, planner: Planner, plan: Plan, arrival: Arrival | None
+) -> None:
+    """Records that the directory has the job's changes, if the job has ended and they have all been written."""
+    if not part.status or part.status.state not in ENDED or (fetch.patterns and not fetch.replays):
+        return
+    fetch.chain.had.setdefault(planner.root, set()).update(inputs.had, [int(part.status.id)])
+    if arrival:
+        lacks_removals = not planner.removes and any(plan.found[real] for real in planner.sent.keys() - planner.wanted)
+        arrival.end(Had.ALL_BUT_REMOVALS if lacks_removals else Had.ALL)
 
 
 def _plan(
     fetch: Fetch,
-    job: str,
+    descent: Descent,
     part: Part,
     view: View,
+    start: View | None,
     record: Record,
     edited: set[bytes],
     diverged: set[bytes],
     replaced: set[bytes],
+    carried: set[bytes],
 ) -> tuple[Planner, Plan]:
-    root, rerun_of = record.directory, fetch.rerun_of.get(job, ())
-    for real, written in written_by_runs(root).items() if rerun_of else ():
-        if is_earlier_try(written.job, job, rerun_of):
+    """`start` shows the job's inputs, if the directory has a copy of those to which only its changes are to come."""
+    root, job = record.directory, descent.job
+    for real, written in written_by_runs(root).items() if descent.rerun_of or descent.earlier else ():
+        if written.job != job and descent.includes(written) and (descent.repeats(written.job) or real in view.lacking):
             record.written.setdefault(real, written)
     updates, mirrors = fetch.mirrors or view.is_submitted_directory, fetch.mirrors or part.is_written_directory
 
     def planned(sent: Items, wanted: Items) -> tuple[Planner, Plan]:
-        planner = Planner(root, wanted, sent, record, job, updates, mirrors, edited, diverged)
-        planner.rerun_of, planner.replaced, planner.deployment = rerun_of, replaced, fetch.deployment
+        planner = Planner(root, wanted, sent, record, descent, updates, mirrors, edited, diverged)
+        planner.replaced, planner.carried, planner.replays = replaced, carried, fetch.replays
         planner.is_run, planner.is_interim, planner.outdated = fetch.mirrors, part.is_interim, outdated
-        planner.replays = fetch.replays
-        if updates and fetch.chain.stage is not Stage.CLEARING_UP:
+        planner.has_neighbours = fetch.replays or (fetch.mirrors and root in fetch.chain.had)
+        planner.removes = fetch.mirrors or (mirrors and fetch.chain.is_copy)
+        if updates:
             planner.root_modes, planner.nameless = view.root_modes, () if fetch.patterns else view.nameless
         # The bit would lend this user's group to a program that is, or may be a copy of, somebody else's.
         if job in fetch.own_jobs and not view.has_set_id_input:
@@ -178,27 +215,27 @@ def _plan(
         return planner, planner.plan()
 
     try:
-        if updates:
-            sent, wanted = view.for_update(record, job, rerun_of)
+        if updates and not start:
+            sent, wanted = view.for_update(record, descent)
         else:
             others = {each for each in fetch.results if not is_within(root, each)}
-            sent, wanted = {}, view.for_copy({root, *fetch.results, *_fetched_beside(root, view)}, others)
+            results = {root, *fetch.results, *_fetched_beside(root, view)}
+            sent, wanted = start.for_copy(results, others) if start else {}, view.for_copy(results, others)
         outdated = following.outdated(record, job, sent, wanted)
         if fetch.patterns:
             left_out = wanted.keys() - (wanted := narrowed(sent, wanted, record, fetch.patterns)).keys()
             if mirrors:  # what is not chosen is not removed either
                 sent = following.without(narrowed(sent, sent, record, fetch.patterns), left_out.__contains__)
         sent = dict(sorted((sent | outdated).items())) if outdated else sent
-        spared = following.delivered(sent.keys() - wanted.keys(), root, part.delivered)  # each may be an only copy
-        if fetch.chain.stage is Stage.CLEARING_UP:
-            return planned(*fetch.chain.to_clear_up(sent, wanted))
-        if not part.is_interim:
-            fetch.chain.note_leg(sent, wanted, spared)
+        # A delivered file is the only copy, and one that is written early would be in the way of its own delivery.
+        spared = following.delivered(sent.keys() - wanted.keys(), part.delivered)
+        if spared := spared | following.delivered(wanted, part.postponed):
+            sent, wanted = (following.without(items, spared.__contains__) for items in (sent, wanted))
         (planner, plan), later = planned(sent, wanted), set[bytes]()
         if part.is_interim:
-            later = spared | following.contested(planner, plan) | following.delivered(wanted, root, part.postponed)
-        elif fetch.chain.stage is Stage.LEGS_FOLLOW:
-            later = spared | following.delivered(following.changed_by_others(planner, plan), root, part.delivered)
+            later = following.contested(planner, plan)
+        elif fetch.chain.legs_follow and part.delivered:
+            later = following.delivered(following.changed_by_others(planner, plan), part.delivered)
         if later:
             return planned(*(following.without(items, later.__contains__) for items in (sent, wanted)))
         return planner, plan
@@ -236,7 +273,9 @@ def _fetched_beside(root: bytes, view: View) -> list[bytes]:
     return [path for path in view.before if path.rpartition(b"/")[0] == parent and has_record(path)]
 
 
-async def _attempt(fetch: Fetch, reader: Reader, planner: Planner, plan: Plan, version: str) -> list[Path]:
+async def _attempt(
+    fetch: Fetch, reader: Reader, planner: Planner, plan: Plan, version: str, arrival: Arrival | None, view: View
+) -> list[Path]:
     commit, record = Commit(planner, plan), planner.record
     transfer = Transfer(reader, fetch.copies, fetch.advance)
     fetch.total_bytes += sum(extent.length for step in plan.files for extent in step.needed)
@@ -260,6 +299,11 @@ async def _attempt(fetch: Fetch, reader: Reader, planner: Planner, plan: Plan, v
 
     def finish() -> None:
         _save_intentions(planner, plan)
+        names = [name for step in plan.files for name in step.names]
+        carried = {name: view.carried[name] for name in names if name in view.carried}
+        has_lines = (planner.wanted[name].was_only_appended_to for name in names if name in planner.wanted)
+        if arrival and (carried or any(has_lines)):
+            arrival.begin(carried)
         commit.run()
         record.being_written, record.being_rewritten, record.being_changed, record.draft_directories = {}, {}, [], []
         record.whole = version if _is_all_recorded(planner) and not planner.is_interim else ""
@@ -308,11 +352,11 @@ def _is_all_recorded(planner: Planner) -> bool:
 def _save_intentions(planner: Planner, plan: Plan) -> None:
     """Records what the commit will write, so that if it is killed the next fetch does not take that for user edits."""
     record, job = planner.record, planner.job
-    record.being_written = {link.path: Written(link, job, 0, is_interim=planner.is_interim) for link in plan.links}
+    record.being_written = {link.path: planner.written_link(link) for link in plan.links}
     for step in plan.files:
         for name in step.names + step.also:
             looks_done = (status := plan.found[name]) and is_as(step.file, step.file.mtime_ns, status, name)
-            (record.being_rewritten if looks_done else record.being_written)[name] = step.written(name, job)
+            (record.being_rewritten if looks_done else record.being_written)[name] = step.written(name, planner.descent)
     record.being_changed = [
         Changing(msgspec.structs.replace(step.old, path=name), step.file, job, step.origin, step.way is Way.APPEND)
         for step in plan.files

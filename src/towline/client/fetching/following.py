@@ -4,9 +4,8 @@ It must end as if only the output had been written. So what a checkpoint had goe
 whatever could set a file of the user's aside waits for the output.
 """
 
-import enum
 import os
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
 
 from towline.client.fetching.contents import Contents, fingerprint
@@ -18,36 +17,13 @@ from towline.store.tree import Directory, File, parents_of
 from towline.store.tree_patterns import Patterns
 
 
-class Stage(enum.Enum):
-    """Of a chain of legs, for the output of one of them."""
-
-    LAST_LEG = enum.auto()
-    LEGS_FOLLOW = enum.auto()  # they may be delivering to this very directory, and reading what was delivered there
-    CLEARING_UP = enum.auto()  # they have ended, so the files that were spared for their sake are removed
-
-
 @dataclass
 class Chain:
-    """`run` writes the outputs of all its legs with one of these, in their order."""
+    """`run` writes the outputs of all its jobs with one of these, in their order."""
 
-    stage: Stage = Stage.LAST_LEG
-    spared: set[bytes] = field(default_factory=set)  # what a leg has removed, and no later one has made again
-
-    def note_leg(self, sent: Items, wanted: Items, spared: set[bytes]) -> None:
-        self.spared -= {
-            real for real in self.spared & wanted.keys() if real not in sent or not wanted[real].is_same(sent[real])
-        }
-        self.spared |= _with_parents(spared) & (sent.keys() - wanted.keys())
-
-    def to_clear_up(self, sent: Items, wanted: Items) -> tuple[Items, Items]:
-        """Narrows a leg's change to the removals that are still due."""
-        going = self.spared & (sent.keys() - wanted.keys())
-        sent = {real: sent[real] for real in sorted(_with_parents(going) & sent.keys())}
-        return sent, {real: item for real, item in sent.items() if real not in going}
-
-
-def _with_parents(paths: set[bytes]) -> set[bytes]:
-    return paths.union(*map(parents_of, paths))
+    is_copy: bool = False  # they go to the directory of `--output`, and not to the one that was submitted
+    legs_follow: bool = False  # they may be delivering to this very directory
+    had: dict[bytes, set[int]] = field(default_factory=dict)  # by directory. Unlike the receipts, it needs no disk
 
 
 def outdated(record: Record, job: str, sent: Items, wanted: Items) -> Items:
@@ -82,8 +58,14 @@ def contested(planner: Planner, plan: Plan) -> set[bytes]:
     return paths | {real for items in (planner.sent, planner.wanted) for real in items if items[real].inode in linked}
 
 
-def delivered(paths: Iterable[bytes], root: bytes, patterns: Patterns) -> set[bytes]:
-    return {real for real in paths if patterns and patterns.choose(real[len(root) + 1 :])}
+def delivered(paths: Iterable[bytes], places: Mapping[bytes, Patterns]) -> set[bytes]:
+    """Those at which a delivery puts its files. `places` has the patterns that are delivered to each directory."""
+    return {
+        real
+        for real in (paths if places else ())
+        for top, patterns in places.items()
+        if real.startswith(top + b"/") and patterns.choose(real[len(top) + 1 :])
+    }
 
 
 def without(items: Items, is_left_out: Callable[[bytes], bool]) -> Items:

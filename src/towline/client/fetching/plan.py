@@ -14,9 +14,9 @@ from blake3 import blake3
 
 from towline.client.fetching.ledger import VOID, Ledgers, Lines, Pending, Piece
 from towline.client.fetching.receipts import Receipt
-from towline.client.fetching.record import Record, Written, is_as, is_earlier_try
+from towline.client.fetching.record import Descent, Record, Written, is_as
 from towline.client.fetching.view import NO_INODE, Item, Items, Source
-from towline.protocol.base import JobId, Refusal
+from towline.protocol.base import Refusal
 from towline.store.tree import Directory, Extent, File, Symlink, is_within, parents_of
 from towline.store.tree_content import extents_within, ranges_of
 from towline.store.tree_out import FILE_MODE_BITS
@@ -42,6 +42,7 @@ class Adding:
     sent: tuple[int, int] = (0, 0)  # as in `Lines`
     earlier_tries: list[str] = field(default_factory=list)  # the jobs in the ledger of which this one is a rerun
     has_whole: bool = False  # no file is here, so the draft has all of the job's
+    makes_file: bool = False  # no file is here, and only the job's own lines are to make a new one
     changes_mode: bool = False
     unproven: list[Piece] = field(default_factory=list)  # lines that are here, which this version may lack
     is_put_back: bool = False  # the file is as it was submitted, so it has no lines, whatever the ledger says
@@ -69,10 +70,11 @@ class FileStep:
     is_nameless: bool = False  # the job has removed or replaced these names, so the step comes before all others
     also: list[bytes] = field(default_factory=list)  # the inode's other names, which see the lines that are appended
 
-    def written(self, real: bytes, job: str) -> Written:
+    def written(self, real: bytes, by: Descent) -> Written:
         """What the record is to say of one name, as far as that is known beforehand."""
         entry, is_rewritten = msgspec.structs.replace(self.file, path=real), self.adding is None
-        written = Written(entry, job, entry.mtime_ns, origin=self.origin, is_rewritten=is_rewritten)
+        written = Written(entry, by.job, entry.mtime_ns, origin=self.origin, is_rewritten=is_rewritten)
+        written.deployment = by.deployment
         written.is_filled, written.is_from_run, written.is_interim = self.is_filled, self.is_from_run, self.is_interim
         return written
 
@@ -111,24 +113,25 @@ class Planner:
     wanted: Items
     sent: Items  # what the directory held at submission; empty unless `updates` is set
     record: Record
-    job: str
+    descent: Descent
     updates: bool  # whether the destination is the directory that was submitted
-    mirrors: bool  # whether to remove what the job removed, and not to restore what the user removed
+    mirrors: bool  # whether to apply only the job's changes, and not to restore what the user removed
     edited: set[bytes]  # files whose content has changed, though their sizes and times have not
     diverged: set[bytes]  # files that hold lines of an earlier version of the job's, which this one lacks
     root_modes: tuple[int, int] | None = None  # of the submitted directory itself, before and after the job
     nameless: Sequence[Item] = ()  # inputs that the job changed and then removed
     mode_bits: int = FILE_MODE_BITS  # those that a file may get
+    removes: bool = False  # what the job has removed
     is_run: bool = False  # it appends without proof, as a program under mpiexec does
     is_interim: bool = False  # the files are a checkpoint's, and the output is to follow
     replays: bool = False  # files appear in the order in which the job last wrote them
+    has_neighbours: bool = False  # other jobs' changes come to the directory, as on a shared file system
     outdated: Collection[bytes] = ()  # the part of `sent` that was not submitted, but is left from a checkpoint
-    rerun_of: Sequence[JobId] = ()
-    deployment: str = ""  # as in the job's receipt
+    carried: Collection[bytes] = ()  # files that have got the job's lines with a later job's version
     replaced: set[bytes] = field(default_factory=set)  # files that the job appended to, and whose place it is to take
 
     def __post_init__(self) -> None:
-        self._plan, self._ledgers = Plan(), Ledgers()
+        self.job, self._plan, self._ledgers = self.descent.job, Plan(), Ledgers()
         self._sent_names: dict[int, list[bytes]] = defaultdict(list)
         for real, item in self.sent.items():
             if isinstance(item.entry, File):
@@ -140,7 +143,10 @@ class Planner:
 
     @functools.cached_property
     def receipt(self) -> Receipt:
-        return Receipt(self.root, self.job, self.rerun_of, self.deployment)
+        return Receipt(self.root, self.job, self.descent.rerun_of, self.descent.deployment)
+
+    def written_link(self, link: Symlink) -> Written:
+        return Written(link, self.job, link.mtime_ns, is_interim=self.is_interim, deployment=self.descent.deployment)
 
     def draft_in(self, directory: bytes, *content: object) -> bytes:
         """The name depends on the content, so that a repeated fetch finds and reuses its drafts.
@@ -161,7 +167,7 @@ class Planner:
         if real in self.edited:
             return None
         written, sent = self.record.written.get(real), self.sent.get(real)
-        if written and written.job != self.job and not self._supersedes(written):
+        if written and not self._supersedes(written):
             written = None
         if status and written and not written.is_merged and is_as(written.entry, written.mtime_ns, status, real):
             return written.entry
@@ -170,16 +176,8 @@ class Planner:
         return None
 
     def _supersedes(self, written: Written) -> bool:
-        """Whether this job may replace what another has written. If not, that counts as the user's.
-
-        In the submitted directory a job that had seen the other's file might have added to it.
-        """
-        if self.mirrors:
-            return False
-        return self._repeats(written.job) or (not written.is_from_run and (not self.updates or written.is_filled))
-
-    def _repeats(self, job: str) -> bool:
-        return is_earlier_try(job, self.job, self.rerun_of)
+        """Whether this job may replace what a fetch has written. If not, that counts as the user's."""
+        return self.descent.includes(written) or (written.is_filled and not (written.is_from_run or self.removes))
 
     def known_within(self, directory: bytes) -> list[File | Symlink] | None:
         """What the directory holds, or None if any of that is the user's, so that nothing may take its place."""
@@ -255,7 +253,7 @@ class Planner:
             return False
         above = next((parent for parent in parents_of(real) if parent in self.wanted), None)
         is_replaced = above and above in self._leaving and not isinstance(self.wanted[above].entry, Directory)
-        return self.mirrors or real in self.outdated or bool(is_replaced)
+        return self.removes or real in self.outdated or bool(is_replaced)
 
     def _look(self, real: bytes) -> os.stat_result | None:
         """The path's status, or None if it is missing or its parent is no real directory. Look up parents first."""
@@ -300,14 +298,16 @@ class Planner:
             return last.entry == item.entry and not is_undone
         if not status and any(map(self._last_fetched, parents_of(real))):  # it was a fetch that removed it
             return False
-        if item.source is Source.GIVEN:
+        if item.source is Source.INHERITED and (not status or self.is_directory(real) or self.known(real, status)):
+            return False
+        if item.source in (Source.GIVEN, Source.INHERITED):
             is_newer = bool(status and status.st_mtime_ns > item.entry.mtime_ns)
             self._plan.outdated += [real] * (is_newer and isinstance(item.entry, File))
             return status is None or is_newer
         written = self.record.written.get(real)
         if item.source is Source.FILLED:  # what lies here is the template, unless another job's values were fetched
             return not (written and written.is_filled and self.known(real, status) is written.entry)
-        if written and self._repeats(written.job) and self.known(real, status) is written.entry:
+        if written and self.descent.repeats(written.job) and self.known(real, status) is written.entry:
             return False  # an earlier try's change goes, though this one has left the input alone
         return item.is_same(self.sent.get(real))
 
@@ -329,7 +329,7 @@ class Planner:
         assert isinstance(file, File)
         directory = next((each for each in parents_of(file.path) if each not in found or self.is_directory(each)), b"")
         step = FileStep(file, [item.entry.path for item in items], way, self.draft_in(directory, file), needed, old)
-        step.is_filled, step.is_from_run = items[0].source is Source.FILLED, self.mirrors
+        step.is_filled, step.is_from_run = items[0].source is Source.FILLED, self.removes
         step.is_interim = self.is_interim
         self._plan.files.append(step)
         return step
@@ -362,7 +362,7 @@ class Planner:
             status, last, sent = self._plan.found[real], self._last_fetched(real), self.sent.get(real)
             if not isinstance(known := self.known(real, status), File):
                 continue
-            if (written := self.record.written.get(real)) and written.origin >= 0 and self._repeats(written.job):
+            if (written := self.record.written.get(real)) and written.origin >= 0 and self.descent.repeats(written.job):
                 last = written
             if last and known is last.entry:
                 is_same_file = last.origin == inode if last.origin >= 0 else real in names
@@ -450,18 +450,26 @@ class Planner:
         adding = Adding(name, before.size_bytes, Lines(before.size_bytes), before.size_bytes)
         adding.sent = before.size_bytes, before.mtime_ns
         written, table = self.record.written.get(real), self._ledgers.table(name)
-        adding.earlier_tries = list(filter(self._repeats, table.jobs)) if table else []
+        adding.earlier_tries = list(filter(self.descent.repeats, table.jobs)) if table else []
+        if self.has_neighbours and not status and 0 < before.size_bytes < file.size_bytes:
+            # The earlier lines have been moved or removed, and must not come back.
+            adding.lines = lines if lines and VOID < lines.end <= file.size_bytes else adding.lines
+            adding.makes_file, adding.start = True, adding.lines.end
+            self._step(items, Way.APPEND, extents_within(file, adding.start, file.size_bytes), None).adding = adding
+            return
         if not (status and inode):
             adding.has_whole, adding.doubt = True, "has just been made"
             self._step(items, Way.APPEND, file.extents, None).adding = adding
             return
         if self._is_put_back(real, last):
             lines, adding.is_put_back = None, True
+        elif real in self.carried:
+            return
         adding.doubt = self._doubt(adding, names, lines, status)
         if lines and lines.only_below is not None:
             lines = None
         is_cut_back = lines and not VOID < (lines.pending or lines).end <= file.size_bytes
-        is_first_trys = written and self._repeats(written.job) and self.known(real, status) is written.entry
+        is_first_trys = written and self.descent.repeats(written.job) and self.known(real, status) is written.entry
         adding.begins_again = real in self.replaced
         is_other_version = is_first_trys or is_cut_back or real in self.diverged or (last and last.is_rewritten)
         has_lost_name = not lines and self._is_from_checkpoint(real)  # the one under which the ledger has its lines

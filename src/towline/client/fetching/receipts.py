@@ -5,14 +5,18 @@ missing ledger entry alone proves nothing, since the ledger may be lost. Losing 
 
 Only the submitter has the receipt. Anyone else, such as another account, gives the directory a new stamp before adding
 lines. A receipt from before that stamp proves nothing any more.
+
+The receipts also mark whose changes the directory has had, so that a job which follows those gets each change once.
+A job without a mark has brought nothing only if the marks are older than the job. Otherwise nothing is known of it.
 """
 
 import contextlib
+import enum
 import itertools
 import os
 import secrets
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
@@ -22,6 +26,8 @@ from towline.client.fetching.record import changing_files_in, read_state, remove
 from towline.host.disk import replace_file
 from towline.host.home import Home
 from towline.protocol.base import JobId
+from towline.protocol.jobs import JobStatus
+from towline.protocol.queue_job import Received
 from towline.store.api import StoreError
 from towline.store.tree_scan import STAMP_NAME
 
@@ -29,6 +35,53 @@ RECEIPTS_VERSION = 1
 _SUFFIX = ".receipts"
 _MOST_KEPT = 20_000  # for one directory
 _STAMP_ATTRIBUTE = "user.towline.fetched"
+_BEYOND_ALL_IDS = 2**62
+
+
+class Had(enum.IntEnum):
+    """How much of one job's changes a directory has had."""
+
+    NOTHING = 0
+    UNKNOWN = 1  # some of its lines may be there, as after a fetch that was partial or killed
+    ALL_BUT_REMOVALS = 2
+    ALL = 3
+
+
+class _Mark(msgspec.Struct, array_like=True):
+    had: Had
+    submitted_by_at: float  # the job is no newer than this. After a restore, a newer one may have its id
+
+
+class _Marks(msgspec.Struct):
+    """Those of one deployment's jobs."""
+
+    since: int = _BEYOND_ALL_IDS  # the first id from which every fetch has left its mark
+    jobs: dict[int, _Mark] = {}
+    carried: dict[bytes, set[int]] = {}  # by file: the jobs whose lines came with a later job's version
+
+    def had(self, job: int) -> Had:
+        return self.jobs[job].had if job in self.jobs else Had.NOTHING if job >= self.since else Had.UNKNOWN
+
+    def note_new(self, jobs: set[int]) -> None:
+        first = min(jobs, default=_BEYOND_ALL_IDS)
+        self.forget(jobs)
+        self.since = min(self.since, first)
+        for mark in (mark for id, mark in self.jobs.items() if id > first):  # after a restore, their ids come again
+            mark.had = Had.UNKNOWN
+
+    def forget(self, jobs: set[int]) -> None:
+        self.jobs = {job: mark for job, mark in self.jobs.items() if job not in jobs}
+        self.carried = {real: left for real, ids in self.carried.items() if (left := ids - jobs)}
+
+    def doubt_older_than(self, jobs: Iterable[JobStatus]) -> None:
+        """Ids rise with time, so a mark that is older than a job with no higher id is from before a restore."""
+        times, newest_at = {int(job.id): job.submitted_at for job in jobs}, 0.0
+        for id in sorted(times.keys() | self.jobs.keys()):
+            newest_at = max(newest_at, times.get(id, 0.0))
+            if id in self.jobs and self.jobs[id].submitted_by_at < newest_at:
+                self.jobs[id] = _Mark(Had.UNKNOWN, newest_at)
+                for ids in self.carried.values():
+                    ids.discard(id)
 
 
 class _Receipts(msgspec.Struct):
@@ -38,6 +91,7 @@ class _Receipts(msgspec.Struct):
     jobs: dict[str, dict[bytes, str]] = {}
     stamp: bytes = b""  # the directory's, when it was last looked at
     outdated: set[str] = set()  # the jobs that were submitted before someone else's stamp
+    marks: dict[str, _Marks] = {}  # by deployment
 
 
 def deployment_of(home: Home) -> str:
@@ -69,27 +123,118 @@ def _load(directory: bytes) -> _Receipts:
         receipts = read_state(directory, _SUFFIX, _Receipts, RECEIPTS_VERSION)
     if (stamp := _stamp_of(directory)) != receipts.stamp:
         receipts.stamp, receipts.outdated = stamp, set(receipts.jobs)
+        for marks in receipts.marks.values():
+            marks.since = _BEYOND_ALL_IDS
     return receipts
 
 
 def write_receipts(jobs: Iterable[tuple[JobId, Path]], deployment: str = "") -> None:
     """For jobs that have just been made, each with the real path of its input directory."""
-    keys = defaultdict(list)
+    ids = defaultdict(list)
     for id, directory in jobs:
-        keys[os.fsencode(directory)].append(deployment + id)
-    for real, of_directory in keys.items():
-        _add(real, of_directory)
+        ids[os.fsencode(directory)].append(id)
+    for real, of_directory in ids.items():
+        _add(real, deployment, of_directory)
 
 
-def _add(directory: bytes, keys: list[str]) -> None:
+def _add(directory: bytes, deployment: str, ids: list[JobId]) -> None:
     with changing_files_in(directory + b"\0receipts"), contextlib.suppress(OSError):
-        receipts = _load(directory)
+        receipts, keys = _load(directory), [deployment + id for id in ids]
+        receipts.marks.setdefault(deployment, _Marks()).note_new({int(id) for id in ids if id.isdecimal()})
         for key in keys:
             receipts.jobs.pop(key, None)  # a deployment that has lost its jobs counts from 1 again
             receipts.jobs[key] = {}
         receipts.jobs = dict(itertools.islice(receipts.jobs.items(), max(0, len(receipts.jobs) - _MOST_KEPT), None))
         receipts.outdated = receipts.outdated.difference(keys).intersection(receipts.jobs)
         write_state(directory, _SUFFIX, receipts)
+
+
+def received_by(directory: bytes, deployment: str, jobs: Sequence[JobStatus]) -> Received:
+    """`jobs` are those that a submission from the directory may follow."""
+    marks = _load(directory).marks.get(deployment, _Marks())
+    marks.doubt_older_than(jobs)
+    by_had = defaultdict(list)
+    for id, mark in marks.jobs.items():
+        by_had[mark.had].append(id)
+    for job in jobs:  # its lines may be there as those of an earlier try
+        if not marks.had(int(job.id)) and any(map(marks.had, _sharing_lines_with(job))):
+            by_had[Had.UNKNOWN].append(int(job.id))
+    edges = [0, *sorted(id for id in marks.jobs if id < marks.since), marks.since]
+    unmarked = [(low + 1, high - 1) for low, high in itertools.pairwise(edges) if high - low > 1]
+    return Received(
+        directory=directory,
+        whole=_spans(by_had[Had.ALL]),
+        without_removals=_spans(by_had[Had.ALL_BUT_REMOVALS]),
+        unknown=sorted(unmarked + _spans(by_had[Had.UNKNOWN])),
+    )
+
+
+def received_throughout(before: Received, after: Received) -> Received:
+    """For a directory that was read between the two. Of a job that came back meanwhile, any part may have been read."""
+    had, arrived = (
+        {id for first, last in each.whole + each.without_removals for id in range(first, last + 1)}
+        for each in (before, after)
+    )
+    return msgspec.structs.replace(before, unknown=sorted(after.unknown + _spans(arrived - had)))
+
+
+def _spans(ids: Iterable[int]) -> list[tuple[int, int]]:
+    runs = (list(run) for _, run in itertools.groupby(enumerate(sorted(set(ids))), lambda pair: pair[1] - pair[0]))
+    return [(run[0][1], run[-1][1]) for run in runs]
+
+
+def _sharing_lines_with(job: JobStatus) -> list[int]:
+    return [int(id) for id in (*job.rerun_of, job.branched_from) if id]
+
+
+class Arrival:
+    """Marks that a job's changes come to a directory, with those of the `earlier` jobs that its inputs hold.
+
+    The caller holds the directory's lock.
+    """
+
+    def __init__(self, directory: bytes, deployment: str, job: JobStatus, earlier: Sequence[int]) -> None:
+        self._directory, self._deployment, self._job, self._earlier = directory, deployment, job, earlier
+        with self._changing() as (receipts, marks):
+            if job.alias and not _sharing_lines_with(job) and not marks.had(int(job.id)):
+                receipts.jobs.setdefault(deployment + job.id, {})  # a job has submitted it, so it has none yet
+        self.had = {id: mark.had for id, mark in marks.jobs.items()}
+        self.carried = {real for real, ids in marks.carried.items() if int(job.id) in ids}
+
+    def begin(self, carried: Mapping[bytes, Sequence[int]]) -> None:
+        """Call it before any lines are written. `carried` has, by file, the earlier jobs whose lines are among them."""
+        with self._changing() as (_, marks):
+            self._mark(
+                marks, {int(self._job.id), *_sharing_lines_with(self._job)}.union(*carried.values()), Had.UNKNOWN
+            )
+            for real, ids in carried.items():
+                marks.carried.setdefault(real, set()).update(ids)
+
+    def end(self, had: Had) -> None:
+        with self._changing() as (_, marks):
+            self._mark(marks, [*self._earlier, int(self._job.id)], had)
+
+    def _mark(self, marks: _Marks, ids: Iterable[int], had: Had) -> None:
+        for id in ids:
+            mark = marks.jobs.get(id, _Mark(had, 0.0))
+            marks.jobs[id] = _Mark(max(mark.had, had), max(mark.submitted_by_at, self._job.submitted_at))
+        if oldest := sorted(marks.jobs)[:-_MOST_KEPT]:
+            marks.forget(set(oldest))
+            marks.since = max(marks.since, oldest[-1] + 1)
+
+    @contextlib.contextmanager
+    def _changing(self) -> Iterator[tuple[_Receipts, _Marks]]:
+        with changing_files_in(self._directory + b"\0receipts"):
+            receipts = _load(self._directory)
+            marks = receipts.marks.setdefault(self._deployment, _Marks())
+            before = msgspec.msgpack.encode(receipts)
+            marks.doubt_older_than([self._job])
+            yield receipts, marks
+            try:
+                if msgspec.msgpack.encode(receipts) != before:
+                    write_state(self._directory, _SUFFIX, receipts)
+            except OSError:  # receipts that lack a mark would be a false proof
+                remove_state(self._directory, _SUFFIX)
 
 
 class Receipt:
@@ -134,6 +279,6 @@ class Receipt:
             receipts = _load(self.directory)
             _give_new_stamp(self.directory)
             self._stamp = receipts.stamp = _stamp_of(self.directory)
-            if receipts.jobs:
+            if receipts.jobs or receipts.marks:
                 with contextlib.suppress(OSError):
                     write_state(self.directory, _SUFFIX, receipts)

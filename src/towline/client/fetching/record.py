@@ -13,6 +13,7 @@ import random
 import stat
 import struct
 from collections.abc import AsyncIterator, Iterator, Sequence
+from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
 
@@ -20,6 +21,7 @@ import msgspec
 from blake3 import blake3
 
 from towline.protocol.base import JobId
+from towline.protocol.jobs import JobStatus
 from towline.protocol.versions import decode_versioned
 from towline.store.api import StoreError, invalid
 from towline.store.times import mtime_of
@@ -46,6 +48,24 @@ class Written(msgspec.Struct, array_like=True):
     is_filled: bool = False  # it is what a template had become
     is_from_run: bool = False  # so it may be the only copy
     is_interim: bool = False  # see `following.py`
+    deployment: str = ""  # the job's, as in its receipt
+
+
+@dataclass(frozen=True)
+class Descent:
+    """Whose files a job's own descend from. It may replace those, and no other job's."""
+
+    job: str
+    rerun_of: Sequence[JobId] = ()
+    deployment: str = ""  # as in the job's receipt
+    earlier: frozenset[JobId] = frozenset()  # the jobs whose changes its inputs hold, such as a chain's earlier legs
+
+    def repeats(self, job: str) -> bool:
+        return is_earlier_try(job, self.job, self.rerun_of)
+
+    def includes(self, written: Written) -> bool:
+        is_earlier = written.deployment == self.deployment and written.job.partition(" ")[0] in self.earlier
+        return is_earlier or written.job == self.job or self.repeats(written.job)
 
 
 class Changing(msgspec.Struct, array_like=True):
@@ -85,13 +105,6 @@ class Owner(enum.Enum):
     JOB = 2
 
 
-class Holder(msgspec.Struct, array_like=True):
-    """The job that was last fetched to a folder."""
-
-    name: str
-    submitted_at: float
-
-
 class Record(msgspec.Struct):
     version: int
     directory: bytes
@@ -101,7 +114,6 @@ class Record(msgspec.Struct):
     interim_directories: set[bytes] = set()  # those of them that were made to follow a checkpoint
     removed: dict[bytes, str] = {}  # submitted paths that were removed for that, each with the job
     owner: Owner = Owner.UNKNOWN
-    holder: Holder | None = None
     # Only read, as a release without a ledger left them:
     appended: dict[bytes, dict[str, int]] = {}  # by file and job: up to which size that job's lines are in it
     being_appended: list[Appending] = []
@@ -120,6 +132,12 @@ def is_as(entry: File | Symlink, mtime_ns: int, status: os.stat_result, real: by
     if isinstance(entry, Symlink):
         return stat.S_ISLNK(status.st_mode) and os.readlink(real) == entry.target
     return stat.S_ISREG(status.st_mode) and (status.st_size, mtime_of(status)) == (entry.size_bytes, mtime_ns)
+
+
+def identity_of(job: JobStatus) -> str:
+    """The name that records have for a job, and for all that go on from its checkpoints."""
+    first_id, submitted_at = job.goes_on_from or (job.id, job.submitted_at)
+    return f"{first_id} {submitted_at} {job.inputs.root if job.inputs else ''}"
 
 
 def is_earlier_try(other: str, job: str, rerun_of: Sequence[JobId]) -> bool:

@@ -11,13 +11,14 @@ import enum
 import os
 import stat
 from collections import defaultdict
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 
 import msgspec
 
-from towline.client.fetching.record import Record, is_as, is_earlier_try
-from towline.protocol.base import JobId
+from towline.client.fetching.inherited import lack_at
+from towline.client.fetching.receipts import Had
+from towline.client.fetching.record import Descent, Record, is_as
 from towline.store.tree import (
     Directory,
     File,
@@ -40,6 +41,7 @@ class Source(enum.Enum):
     OWN = enum.auto()  # from the submitted directory, or the job's work
     FILLED = enum.auto()  # from a template, with its content unchanged
     GIVEN = enum.auto()  # from another job, and unchanged
+    INHERITED = enum.auto()  # likewise, but from a job that this one follows, whose changes come back with its own
 
 
 @dataclass
@@ -112,7 +114,9 @@ class View:
         destination: bytes,
         patterns: Patterns | None = None,
         is_written_directory: bool = False,
+        had: Mapping[int, Had] | None = None,
     ) -> None:
+        """For an update, `had` says what the destination has had of the jobs whose changes the inputs hold."""
         paths = inputs.paths
         self.directory = paths.directory if paths else destination
         self.is_submitted_directory = paths is not None and paths.directory == destination
@@ -121,9 +125,14 @@ class View:
         self._targets = set(paths.targets if paths else ())
         self.before = items_of(inputs, self.directory)
         self.after = self.before if output is inputs else items_of(output, self.directory, self.before)
+        self._supplied, self._given = set(inputs.supplied), set(inputs.given)
+        self._inherited: Items = {}  # the inputs that take the place of the destination's version whole
+        self.lacking: set[bytes] = set()  # the paths at which the destination lacks an earlier job's change
+        self.carried: dict[bytes, list[int]] = {}  # by file: the earlier jobs whose lines come with it
+        if had is not None and inputs.history:
+            self._take_back(inputs, had)
         if paths and paths.written:
             self._part_written_directories(paths, is_written_directory)
-        self._supplied, self._given = set(inputs.supplied), set(inputs.given)
         self.nameless = [
             Item(each.file, each.origin, not each.is_rewritten)
             for each in output.nameless
@@ -137,6 +146,31 @@ class View:
         self._children: dict[bytes, list[bytes]] = defaultdict(list)
         for path in self.after if self._targets else ():
             self._children[path.rpartition(b"/")[0]].append(path)
+
+    def _take_back(self, inputs: Tree, had: Mapping[int, Had]) -> None:
+        """Makes `before` what the destination holds: see `inherited.py`."""
+        before = dict(self.before)
+        had = {**had, 0: min((had.get(job, Had.NOTHING) for job in inputs.had), default=Had.NOTHING)}  # as in `Write`
+        for path, history in sorted(inputs.history.items()):
+            item, (parent, _, name) = before.get(path), path.rpartition(b"/")
+            if item and item.inode in self._given:
+                self._given.remove(item.inode)
+                self._supplied.discard(item.inode)
+            if not (lack := lack_at(history, item.entry if item else None, had)):
+                continue
+            self.lacking.add(path)
+            if item and lack.appenders:
+                self.carried[path] = lack.appenders
+            if item and lack.version and lack.is_start:
+                before[path] = Item(lack.version, item.inode).at(path)
+                continue
+            if item:
+                self._inherited[path] = before.pop(path)
+            has_parent = parent == self.directory or parent in before or parent in self.before
+            if has_parent and name not in (b"", b".", b"..") and (lack.version or not item):
+                # What one job made and another removed goes only if it is an empty folder, or the record knows it.
+                before[path] = Item(lack.version or Directory(path), NO_INODE).at(path)
+        self.before = dict(sorted(before.items()))
 
     def _part_written_directories(self, paths: SubmitterPaths, is_one_of_them: bool) -> None:
         """Each directory of `--writes` is updated by itself, as if it had been submitted. Links into it stay links."""
@@ -156,9 +190,9 @@ class View:
             self.directory, self.is_submitted_directory = self._destination, True
             self._targets, self.root_modes = set(), None
 
-    def for_update(self, record: Record, job: str, rerun_of: Sequence[JobId]) -> tuple[Items, Items]:
+    def for_update(self, record: Record, descent: Descent) -> tuple[Items, Items]:
         """What the destination held at submission and what it is to hold, each with the targets that may be written."""
-        writable = {target for target in self._targets if self._may_write(target, record, job, rerun_of)}
+        writable = {target for target in self._targets if self._may_write(target, record, descent)}
         sent, wanted = (
             {self._moved(path): item.at(self._moved(path)) for path, item in items.items() if self._is_inside(path)}
             | {path: item.at(path) for path, item in items.items() if self._target_of(path) in writable}
@@ -174,6 +208,8 @@ class View:
         return {path: item for path, item in sent.items() if item.inode not in self._given}, wanted
 
     def _source_of(self, item: Item, sent: Item | None) -> Source:
+        if inherited := self._inherited.get(item.entry.path):
+            return Source.INHERITED if item.is_same(inherited) else Source.OWN
         if sent is None or sent.inode not in self._supplied:
             return Source.OWN
         if sent.inode in self._given:
@@ -239,11 +275,11 @@ class View:
     def _is_as_sent(self, path: bytes) -> bool:
         return _is_here(self.before.get(path), path)
 
-    def _may_write(self, target: bytes, record: Record, job: str, rerun_of: Sequence[JobId]) -> bool:
+    def _may_write(self, target: bytes, record: Record, descent: Descent) -> bool:
         """Whether a link's target may be written.
 
-        If anything but a fetch of this job or of an earlier try has changed it here, only appending is allowed: that
-        loses nothing.
+        If anything but a fetch of this job or of an earlier try or leg has changed it here, only appending is allowed:
+        that loses nothing.
         """
         assert self._paths
         parent, item, written = os.path.dirname(target), self.after.get(target), record.written.get(target)
@@ -251,7 +287,7 @@ class View:
             return False
         if os.path.realpath(parent) != parent or not os.path.isdir(parent):
             return False
-        if written and (written.job == job or is_earlier_try(written.job, job, rerun_of)) and not written.is_merged:
+        if written and descent.includes(written) and not written.is_merged:
             with contextlib.suppress(OSError):
                 if is_as(written.entry, written.mtime_ns, os.lstat(target), target):
                     return True

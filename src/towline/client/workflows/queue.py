@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from towline.batch.reports import row_of
 from towline.client.client import Client
-from towline.client.fetching.following import Chain, Stage
+from towline.client.fetching.following import Chain
 from towline.client.workflows import tools
 from towline.client.workflows.ledger import Entry, Ledger
 from towline.client.workflows.submitting import Submitted, read_call
@@ -219,7 +219,7 @@ class Queue:
         if not (is_repeat := bool(entry.returning_since_ns)):
             entry.returning_since_ns = time.time_ns() - _CLOCK_TICK_NS
             self.ledger.save(entry)
-        chain = Chain(Stage.LEGS_FOLLOW if legs_follow and job.deliveries else Stage.LAST_LEG)
+        chain = Chain(legs_follow=legs_follow)
         exclude = [tools.CYLC_STATUS_FILES] * bool(entry.status_file)
         try:
             fetched = self._client.replay_changes(job, entry.directory, exclude=exclude, chain=chain)
