@@ -174,6 +174,10 @@ class DeliveryRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     stage: Literal["open", "slim", "shown", "given up"] = "open"
     root: Digest | None = None  # of the last round
     problem: str | None = None  # why that round has not delivered everything
+    owner: str = ""  # as in `Target`. Empty if a release before level 6 accepted its first try
+    follows_unlisted: bool = False  # as in `Round`
+    seals: int = 0  # how many of its checkpoints have been lent to branches, or have gone missing
+    is_cancelled: bool = False  # if the job completes, its delivery is given up at the first problem
 
 
 NOTHING_DELIVERED = DeliveryRecord()
@@ -387,6 +391,7 @@ class Pin(Record):
     root: Digest
     for_s: float
     checkpoint: int = 0  # its number, if the root is one
+    job: JobId = ""  # whose root it is
 
 
 class Pilot(Record, omit_defaults=True):
