@@ -150,6 +150,9 @@ long need(struct call *call, struct request request) { return consent(call, requ
 long consent_for_path(struct call *call, struct request request, int at, const char *path) {
     request.from = shim_rank();
     request.to = request.to ?: RANK_GIVEN;
+    uint64_t hash = hash_bytes(at, path, strnlen(path, PATH_MAX));
+    if (hash != call->path_hash) call->answer = 0;
+    call->path_hash = hash;
     long verdict = consent(call, request, file_table->epoch);
     call->path_at = at, call->path = path;
     return verdict;

@@ -77,6 +77,7 @@ struct call {
     int64_t answer; /* the proxy's: 0 for none yet, minus an errno, or the stamp while which its consent holds */
     int path_at; /* the request also names this path, if there is one; "" stands for the descriptor itself */
     const char *path;
+    uint64_t path_hash; /* of the last path that was asked about, since the answer holds for that one alone */
     struct lock *held[2];
     struct write_intent *intent;
     int64_t removed_bytes; /* of the node's disk, which a file keeps that the call has taken its last name from */
@@ -116,6 +117,7 @@ long need(struct call *call, struct request request);
 /* Returns 0 if the proxy has granted this very request, and the stamp `current` has not changed since. Otherwise it
  * returns ASK, or the proxy's error. */
 long consent(struct call *call, struct request request, int64_t current);
+/* A call keeps one answer, so an attempt must not need consent for two paths at once. */
 long consent_for_path(struct call *call, struct request request, int at, const char *path);
 /* 0 once a change may be made under the lock that is taken next: there is a lease, and room in the log. */
 long prepare_change(struct call *call);

@@ -16,7 +16,8 @@ static inline int is_filtered(long n) {
            (n >= SYS_openat && n <= SYS_faccessat) || n == SYS_preadv || n == SYS_pwritev || n == SYS_renameat2 ||
            n == SYS_statx || n == FACCESSAT2 || n == SYS_getuid || n == SYS_geteuid || n == SYS_getresuid ||
            n == SYS_getgid || n == SYS_getegid || n == SYS_getresgid || n == SYS_getdents || n == SYS_getdents64 ||
-           n == SYS_utimensat;
+           n == SYS_utimensat || n == SYS_utime || n == SYS_utimes || n == SYS_chown || n == SYS_lchown ||
+           (n >= SYS_setxattr && n <= SYS_lremovexattr) || n == SYS_inotify_add_watch;
 }
 
 static inline long marked_fd(long fd) { return (SHIM_MARK & -1UL << 32) | (unsigned)fd; }
