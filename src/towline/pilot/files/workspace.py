@@ -56,6 +56,7 @@ from towline.pilot.files.replica.counted_writes import CountedWrites
 from towline.pilot.files.replica.file_table import FileTable
 from towline.pilot.files.replica.inode_records import InodeRecords
 from towline.pilot.files.replica.model import Inode
+from towline.pilot.files.replica.mounts import COPY
 from towline.pilot.files.replica.replica import Replica
 from towline.pilot.files.requests.content_requests import ContentRequests
 from towline.pilot.files.requests.mending import Mending
@@ -238,7 +239,23 @@ class Workspace:
         await (deferred.bring_path(bytes(path)) if path else deferred.bring_all())
 
     async def glob(self, pattern: str) -> list[str]:
-        """The names that match, from the working directory. `**` matches any number of directories."""
+        """The names that match, from the working directory. `**` matches any number of directories.
+
+        An absolute pattern means what it does to the job's processes. It gives paths on this node, and only of what
+        the job can have written.
+        """
+        if not os.path.isabs(pattern):
+            return await self._glob_on_node(pattern)
+        plain = pattern
+        while glob.escape(plain) != plain:
+            plain = os.path.dirname(plain)
+        if real := self.real_path(os.fsencode(plain)):
+            return await self._glob_on_node(glob.escape(str(real)) + pattern[len(plain) :])
+        copies = await self._glob_on_node(glob.escape(f"{self.roots['job']}/{os.fsdecode(COPY)}") + pattern)
+        outside = map(os.path.realpath, glob.glob(pattern, recursive=True))
+        return copies + [each for each in outside if self._outside.is_named(os.fsencode(each))]
+
+    async def _glob_on_node(self, pattern: str) -> list[str]:
         replica, (above, last) = self._replica, os.path.split(pattern)
         folders = os.path.join(pattern if last == "**" else above, ".")
         for folder in glob.glob(folders, root_dir=self.cwd, recursive=True):

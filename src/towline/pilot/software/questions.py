@@ -287,6 +287,8 @@ class JobSoftware:
     async def _find_for_raw_call(self, path: bytes, follows: bool, reads: bool, own: bool) -> bytes:
         """Returns the real path. Raises OSError with an error for the call."""
         assert self._view
+        if broadcast := await self._broadcast_to(os.fsdecode(path)):
+            return os.fsencode(broadcast)
         use = (Use.FOLLOW if follows else Use.KEEP_LINK) | (Use.READ if reads else Use.FOLLOW)
         try:
             real = (await self._find_data(self._view, os.fsdecode(path), use, own=own)).real
@@ -297,8 +299,11 @@ class JobSoftware:
             self._context.fail(str(error))
             return await asyncio.Future[bytes]()  # as in `_answer`, the process waits until it is killed
 
+    async def _broadcast_to(self, path: str) -> str | None:
+        return await broadcast_to(path, self._job_root, self._job) if self._broadcasts and self._job else None
+
     async def _find(self, view: View, key: str, path: str, use: Use, *, own: bool) -> str:
-        if self._broadcasts and (real := broadcast_to(path, self._job_root)):
+        if real := await self._broadcast_to(path):
             return view.stable(real)
         try:
             found = await self._find_data(view, path, use, own=own)

@@ -7,6 +7,7 @@ from towline.host.elf import is_elf
 from towline.pilot.software.left_behind import CannotShow
 from towline.pilot.software.plain_commands import without_mpi
 from towline.pilot.software.starting import Start
+from towline.pilot.software.view import JobFiles
 from towline.protocol.queue_commands import ANSWERED, BROADCAST, LAUNCHER, LAUNCHERS, REFUSED, REFUSED_REMEDY, STAND_INS
 from towline.protocol.software import RUN_PATH
 
@@ -37,7 +38,10 @@ def stand_in_for(name: str, real: str, preload: str, job_root: Path) -> Start | 
     return Start(file, [command], {"LD_PRELOAD": ":".join(without_mpi(preload.split(":")))})
 
 
-def broadcast_to(path: str, job_root: Path) -> str | None:
+async def broadcast_to(path: str, job_root: Path, job: JobFiles) -> str | None:
     """This node's path of the file that `sbcast` has put at that path below /tmp, if it has."""
+    if not path.startswith("/tmp/"):
+        return None
     real = f"{job_root}/scratch/{BROADCAST}{os.path.normpath(path)}"
-    return real if path.startswith("/tmp/") and os.path.isfile(real) and not os.path.islink(real) else None
+    await job.expect_look(Path(real))
+    return real if os.path.isfile(real) and not os.path.islink(real) else None

@@ -1,0 +1,18 @@
+"""Which file `--success-file` means."""
+
+import pytest
+
+
+@pytest.mark.parametrize("pattern", ["work/model.log", "work/*.log", "wor?/model.log"])
+def test_an_absolute_pattern_means_the_jobs_own_copy(towline, tmp_path, pattern):
+    (towline.cwd / "model.log").write_text("NORMAL END\n")
+    options = "-n", 1, "--success-text", "NORMAL END", "--success-file", tmp_path / pattern
+    assert "is not in" in towline("run", *options, "--", "sh", "-c", "echo NaN > model.log", status=1).stderr
+    towline("run", *options, "--", "sh", "-c", "echo NORMAL END > model.log")
+
+
+def test_a_file_outside_counts_only_where_the_job_may_write(towline, tmp_path):
+    (logs := tmp_path / "logs").mkdir()
+    options = "-n", 1, "--success-text", "FINE", "--success-file", logs / "*"
+    towline("run", *options, "--env", f"TOWLINE_WRITABLE={logs}", "--", "sh", "-c", f"echo FINE > {logs}/1")
+    assert "no file matches" in towline("run", *options, "--", "true", status=1).stderr
