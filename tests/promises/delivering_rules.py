@@ -1,10 +1,14 @@
 """Judges what arrived at a job's destination: it is from work that counted, it came once, and in the end it is all."""
 
-from collections import Counter
+import itertools
+import re
+from collections import Counter, defaultdict
 
 from tests.promises.workload import digest
 
 _ENDED = ("completed", "failed", "cancelled")
+_STAYS = re.compile(r"\.towline-delivery/([^/]+/ledger|earlier-jobs/pieces/[0-9a-f]+)")
+_NAMING_S = 5.0  # how far a crash between a file's naming and its record can lie from the time when the file is seen
 
 
 def _matching(result):
@@ -18,7 +22,7 @@ def is_delivering(status):
 
 def strays_in(record, delivered):
     """Clearing up only saves room, so a job completes without it once faults have held that up for `patience_s`."""
-    strays = sorted(delivered.files.keys() - _matching(delivered).keys())
+    strays = sorted(itertools.filterfalse(_STAYS.fullmatch, delivered.files.keys() - _matching(delivered).keys()))
     seen = record.all("status", delivered.job)
     end = next(each for each in seen if each.status["state"] == "completed")
     output = next((each for each in seen if is_delivering(each.status)), end)
@@ -27,11 +31,34 @@ def strays_in(record, delivered):
     return strays
 
 
+def _store_crashes_s(record):
+    for event in record.lab_events:
+        if event.event == "daemon exited" and event.daemon.startswith("store"):
+            yield event.at_s
+    yield from (event.at_s for event in record.all("signalling") if not hasattr(event, "job"))  # a cold start
+
+
+def repeated_in(record, job):
+    """A file may come again only if its user took it, and a store crashed just as it got its name."""
+    times_s, crashes_s = defaultdict(list), list(_store_crashes_s(record))
+    for each in record.all("arrived", job):
+        times_s[each.file, each.digest].append(getattr(each, "at_s", 0.0))
+
+    def is_excused(name, first_s, next_s):
+        has_crashed = any(
+            abs(crash_s - first_s) < _NAMING_S and max(first_s, crash_s) < next_s for crash_s in crashes_s
+        )
+        return name.startswith("order.seen.") and has_crashed
+
+    pairs = ((name, *pair) for (name, _), some in times_s.items() for pair in itertools.pairwise(some))
+    return sorted({pair[0] for pair in pairs if not is_excused(*pair)})
+
+
 def delivering_breaches(record, submission):
     """Yields the number of a promise, and how it was broken."""
     job = submission.job
-    arrivals = Counter((each.file, each.digest) for each in record.all("arrived", job))
-    if repeated := sorted(name for (name, _), count in arrivals.items() if count > 1):
+    arrivals = {(each.file, each.digest) for each in record.all("arrived", job)}
+    if repeated := repeated_in(record, job):
         yield 0, f"these files were delivered more than once: {repeated}"
     lives = Counter(name for name, _ in arrivals if name.startswith("order.seen."))
     if undone := sorted(name for name, count in lives.items() if count > 1):

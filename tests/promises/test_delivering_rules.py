@@ -5,9 +5,10 @@ from types import SimpleNamespace
 import pytest
 
 from tests.promises.checker import JobRules
-from tests.promises.delivering_rules import strays_in
+from tests.promises.delivering_rules import repeated_in, strays_in
 
 PIECE = ".towline-delivery/owner/pieces/04ff"
+LEDGER = ".towline-delivery/owner/ledger"
 
 
 @pytest.mark.parametrize(("completed_s", "strays"), [(107, [PIECE, "draft"]), (109, ["draft"])])
@@ -22,8 +23,24 @@ def test_only_its_own_folder_may_stay_and_only_if_the_end_took_longer_than_the_p
         ],
     }
     record = SimpleNamespace(all=lambda event, job=None: events[event])
-    delivered = SimpleNamespace(job="job", files=dict.fromkeys(["hist.0", PIECE, "draft"]), orders={})
+    delivered = SimpleNamespace(job="job", files=dict.fromkeys(["hist.0", LEDGER, PIECE, "draft"]), orders={})
     assert strays_in(record, delivered) == strays
+
+
+@pytest.mark.parametrize(
+    ("file", "daemon", "killed_s", "is_breach"),
+    [
+        ("order.seen.0", "store-a-0", 10, False),
+        ("order.seen.0", "store-a-0", 19, True),
+        ("order.seen.0", "agent-a", 10, True),
+        ("hist.0", "store-a-0", 10, True),
+    ],
+)
+def test_only_a_taken_file_may_come_again_and_only_after_a_crash_at_its_naming(file, daemon, killed_s, is_breach):
+    events = {"arrived": [SimpleNamespace(file=file, digest="same", at_s=at_s) for at_s in (10.1, 20)]}
+    fault = SimpleNamespace(event="daemon exited", daemon=daemon, at_s=killed_s)
+    record = SimpleNamespace(all=lambda event, job=None: events.get(event, []), lab_events=[fault])
+    assert repeated_in(record, "job") == [file] * is_breach
 
 
 @pytest.mark.parametrize(("root", "at_s", "is_breach"), [("cut", 19, True), ("cut", 25, False), ("output", 25, True)])

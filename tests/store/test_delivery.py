@@ -23,9 +23,11 @@ from towline.store.api import StoreError, digest_of
 from towline.store.in_place import PIECE_BYTES, Piece, data_ranges, extents_in_place, is_in_place
 from towline.store.server.delivery.content import CountedFiles
 from towline.store.server.delivery.destination import Destination
+from towline.store.server.delivery.ledger import NOBODY, Ledger, LedgerIndex
 from towline.store.server.delivery.memory import Memory
 from towline.store.server.delivery.round import DeliveryRound
 from towline.store.server.in_place_reads import read_checked
+from towline.store.server.site_files import closing
 from towline.store.tree import Directory, Extent, File, Symlink, Tree, put_tree
 from towline.store.tree_content import StoredContent
 from towline.store.tree_scan import Scanner
@@ -36,9 +38,10 @@ class Site(MemoryStore):
         super().__init__()
         self.root, self.there = top / "root", top / "root/there"
         self.root.mkdir()
+        self.deliver_roots = [str(self.root)]
 
     async def get(self, chunk):
-        return read_checked(Piece.at(chunk), [str(self.root)]) if is_in_place(chunk) else await super().get(chunk)
+        return read_checked(Piece.at(chunk), self.deliver_roots) if is_in_place(chunk) else await super().get(chunk)
 
     async def put_manifest(self, payload, chunks=(), manifests=()):
         return await super().put_manifest(payload, [each for each in chunks if not is_in_place(each)], manifests)
@@ -48,23 +51,35 @@ class Site(MemoryStore):
         extents = [Extent(at + start, len(piece), await self.put(piece)) for start, piece in pieces]
         return File(path.encode(), 0o640, 10**18 + len(self.chunks) * 10**9, at + len(data), [*before, *extents])
 
-    async def deliver(self, *versions, owner="one", job="1", given=()):
+    async def deliver(self, *versions, **options):
         """The first of `versions` is delivered. Returns the result, and the files that may be dropped."""
         roots = []
         for entries in versions:
             snapshot = Snapshot(version=SNAPSHOT_VERSION, files=await put_tree(self, Tree(entries)), output=[])
             roots.append(Stored(root=await self.put_manifest(msgspec.msgpack.encode(snapshot)), sites=[]))
-        result, offer = await self.round(roots, Memory(), owner, job, given)
+        result, offer = await self.round(roots, Memory(), **options)
         return result, {file.path: file for _, file in offer if file.site}
 
-    async def round(self, roots, memory, owner="one", job="1", given=()):
-        target = Target(owner=owner, job=job, user="ann", site="a", directory=str(self.there), patterns=["*.nc"])
+    async def round(self, roots, memory, owner="one", job="1", given=(), user="ann", site="a", there=None, **terms):
+        directory = str(there or self.there)
+        target = Target(owner=owner, job=job, user=user, site=site, directory=directory, patterns=["*.nc"])
+        inputs = Stored(root=await put_tree(self, given if isinstance(given, Tree) else Tree(list(given))), sites=[])
+        order = Round(target=target, ticket=1, roots=roots, inputs=inputs, **terms)
+        order.given = "" if isinstance(given, Tree) else "all"
         with contextlib.ExitStack() as descriptors:
-            destination = Destination(target, [str(self.root)], descriptors, memory.ledger)
-            counted = CountedFiles(roots, self, memory)
-            inputs = Stored(root=await put_tree(self, Tree(list(given))), sites=[])
-            order = Round(target=target, ticket=1, roots=roots, inputs=inputs)
-            return await DeliveryRound(order, destination, counted, asyncio.Semaphore(4)).deliver()
+            destination = Destination(order, self.deliver_roots, descriptors, memory.ledger)
+            memory.follow(destination.real, is_ledger_as_left=destination.ledger.is_as_left)
+            counted = CountedFiles(roots, self, memory, asyncio.Semaphore(4))
+            outcome = await DeliveryRound(order, destination, counted).deliver()
+            self.witness = destination.witness()
+            if order.closes:
+                destination.close()
+            return outcome
+
+    def recorded_as_named(self):
+        with closing(os.open(self.there / ".towline-delivery/one.a", os.O_PATH)) as at:
+            (ledger := Ledger(at, NOBODY, LedgerIndex())).load(None)
+        return {path for path, entry in ledger.entries.items() if entry.state == "named"}
 
     def arrived(self):
         return {name: data for name, data in files_of(self.there).items() if not name.startswith(".towline-delivery")}
@@ -116,11 +131,22 @@ async def test_a_crash_or_a_full_disk_at_any_call_loses_and_repeats_nothing(site
     with failing_from(calls, error):
         await site.deliver(newer, [old])
     assert site.arrived().items() <= {("old.nc", b"first"), ("old.nc", b"first, more"), ("d/new.nc", b"new")}
-    if was_taken := (site.there / "d/new.nc").exists():
-        (site.there / "d/new.nc").unlink()
+    was_recorded = b"d/new.nc" in site.recorded_as_named()
+    (site.there / "d/new.nc").unlink(missing_ok=not was_recorded)
     assert (await site.deliver(newer, [old]))[0].problem is None
-    assert site.arrived() == {"old.nc": b"first, more"} | ({} if was_taken else {"d/new.nc": b"new"})
+    assert site.arrived() == {"old.nc": b"first, more"} | ({} if was_recorded else {"d/new.nc": b"new"})
     assert await StoredContent([site]).read(old, 0, 99) == b"first"
+
+
+@pytest.mark.parametrize("calls", range(32))
+async def test_a_file_that_was_left_at_its_name_comes_once_and_stays_the_jobs_own_through_any_crash(site, calls):
+    with failing_from(calls, RuntimeError("killed")):
+        await site.deliver([file := await site.file("a.nc", b"first")])
+    had_arrived = (site.there / "a.nc").exists()
+    result, offer = await site.deliver([file])
+    assert result.written_files == (not had_arrived) and list(offer) == [b"a.nc"]
+    await site.deliver([await site.file("a.nc", b"second")])
+    assert site.arrived() == {"a.nc": b"second"} and not list(site.there.glob(".towline-delivery/*/pieces/*"))
 
 
 async def test_a_job_that_falls_back_gets_its_older_file_again(site):
@@ -152,7 +178,7 @@ async def test_nothing_of_a_user_or_of_another_job_is_overwritten(site):
     assert site.arrived() == {"edited.nc": b"two", "other.nc": b"three", "shared.nc": b"one"}
 
 
-@pytest.mark.parametrize("calls", range(12))
+@pytest.mark.parametrize("calls", range(20))
 async def test_bytes_that_are_made_anew_come_again_and_whole_if_their_copy_has_gone(site, calls):
     await site.deliver([file := await site.file("a.nc", b"same")])
     for version in (file, msgspec.structs.replace(file, mtime_ns=file.mtime_ns + 1)):
@@ -170,7 +196,7 @@ async def test_a_rerun_does_not_drop_a_file_whose_copy_was_edited(site):
     assert "in the way" in result.problem and not offer and site.arrived() == {"a.nc": b"edit"}
 
 
-@pytest.mark.parametrize("calls", range(28))
+@pytest.mark.parametrize("calls", range(48))
 async def test_one_heir_replaces_a_file_that_it_was_given_and_the_old_one_stays_readable(site, calls):
     old = await site.file("a.nc", b"first")
     in_place = dropped(old, (await site.deliver([old]))[1])

@@ -8,6 +8,7 @@
 
 import os
 from collections.abc import Iterable
+from typing import Literal
 
 from blake3 import blake3
 
@@ -45,7 +46,7 @@ def targets_of(deliveries: Iterable[Delivery], owner: str, job: JobId, user: str
 
 
 def roots_for(deployment: Deployment, site: str, user: str) -> list[str]:
-    """The directories at the site below which this user's files may go. With an empty `user`, anyone's."""
+    """The directories at the site below which this user's files may go. USER_FIELD stands for anyone."""
     listed = deployment.sites[site].deliver_roots or ["/"] * deployment.is_one_machine
     return [os.path.normpath(root.replace(USER_FIELD, user)) for root in listed]
 
@@ -98,7 +99,12 @@ class Round(Record):
     target: Target
     ticket: int  # of two rounds in one term, the one with the higher number is the later
     roots: list[Stored]  # the job's output and checkpoints. The first is to be delivered, and all stay readable
-    inputs: Stored | None = None  # if they have other jobs' files. It may then replace a file that equals its input
+    seals: int = 0  # rises whenever the job's addresses may have become known beyond `roots`
+    other_destinations: list[tuple[str, str]] = []  # of the job: each one's site and directory
+    inputs: Stored | None = None  # the job may replace a file that it got from there, or from another job
+    given: Literal["", "listed", "all"] = ""  # which inputs came from other jobs: none, those in `Tree.given`, or all
+    has_other_users: bool = False  # the deployment has
+    follows_unlisted: bool = False  # its chain began under a release that deleted the ledgers of completed jobs
     closes: bool = False  # all has been delivered for good, so the server only clears up
 
 

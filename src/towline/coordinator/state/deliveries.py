@@ -115,13 +115,12 @@ class Deliveries:
         progress.ticket = ticket = self._context.new_ticket()
         progress.begun, closes = root, job.delivery.stage == "slim"
         spec = self._context.tables.specs[job.id]
-        inputs = (
-            self._replication.stored(spec.inputs) if spec.submitted_inputs and (spec.input_from or spec.queue) else None
-        )
-        rounds = [
-            Round(target=target, ticket=ticket, roots=roots, inputs=inputs, closes=closes)
-            for target in self._targets(job)
-        ]
+        targets, inputs = self._targets(job), self._replication.stored(spec.inputs)
+        rounds = [Round(target=target, ticket=ticket, roots=roots, inputs=inputs, closes=closes) for target in targets]
+        for each in rounds:
+            each.other_destinations = [(other.site, other.directory) for other in targets if other is not each.target]
+            if spec.submitted_inputs and (spec.input_from or spec.queue):
+                each.given = "all" if spec.queue else "listed"
         self._context.instruct(DeliverFiles(ticket, job.id, rounds))
 
     def _answered(self, name: JobId, ticket: int) -> _Progress | None:

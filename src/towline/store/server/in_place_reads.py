@@ -5,35 +5,56 @@ at a time. The refusal is the same whether the file is missing or differs.
 """
 
 import contextlib
-from collections.abc import Iterable, Iterator
+import os
+from collections.abc import Collection, Iterator
 
 from towline.protocol.delivery import STATE_NAME
+from towline.protocol.deployment import USER_FIELD
 from towline.store.api import StoreError, digest_of
 from towline.store.in_place import Piece
 from towline.store.server import site_files
 from towline.store.server.site_files import closing, shown
-from towline.store.tree import parents_of
+from towline.store.tree import is_within, parents_of
 
 KEPT_PIECES = b"pieces"  # in a job's part of STATE_NAME: what its checkpoints need of files that have been replaced
-_ABSENT = (FileNotFoundError, NotADirectoryError, PermissionError)
+ABSENT = (FileNotFoundError, NotADirectoryError, PermissionError)
+
+
+def _names_at(top: int, path: bytes) -> list[bytes]:
+    with contextlib.suppress(*ABSENT), closing(site_files.open_directory(top, path)) as at:
+        return site_files.names_in(at)
+    return []
 
 
 def _copies_of(top: int, piece: Piece, real: bytes) -> Iterator[tuple[bytes, int]]:
     yield real, piece.number
     for state in (parent + b"/" + STATE_NAME for parent in parents_of(real)):
-        owners = []
-        with contextlib.suppress(*_ABSENT), closing(site_files.open_directory(top, state)) as at:
-            owners = site_files.names_in(at)
+        owners = _names_at(top, state)
         yield from ((b"/".join([state, owner, KEPT_PIECES, piece.digest.encode()]), 0) for owner in owners)
 
 
-def read_checked(piece: Piece, roots: Iterable[str]) -> bytes:
-    """It blocks, and reads only below `roots`."""
+def _is_below_a_root(top: int, real: bytes, roots: Collection[str]) -> bool:
+    """A user's folder may be a link to another file system. Only destinations are read behind such a link."""
+    if site_files.root_above(real, (root.removesuffix(USER_FIELD) for root in roots)) is not None:
+        return True
+    parts = real.split(b"/")
+    for root in (each for each in roots if each.endswith(USER_FIELD)):
+        above = site_files.real_path(os.fsencode(root.removesuffix(USER_FIELD)))
+        for user in sorted(_names_at(top, above), key=lambda name: name not in parts):
+            if is_within(real, folder := site_files.real_path(above + b"/" + user)):
+                destinations = (parent for parent in parents_of(real) if is_within(parent, folder))
+                if any(_names_at(top, each + b"/" + STATE_NAME) for each in destinations):
+                    return True
+    return False
+
+
+def read_checked(piece: Piece, roots: Collection[str]) -> bytes:
+    """It blocks, and reads only below `roots`, which may end in USER_FIELD."""
     real = site_files.real_path(piece.path)
     try:
         with closing(site_files.open_top()) as top:
-            for path, number in _copies_of(top, piece, real) if site_files.root_above(real, roots) is not None else ():
-                with contextlib.suppress(*_ABSENT), closing(site_files.open_file(top, path)) as fd:
+            for path, number in _copies_of(top, piece, real) if _is_below_a_root(top, real, roots) else ():
+                with contextlib.suppress(*ABSENT), closing(site_files.open_file(top, path)) as fd:
                     if digest_of(data := site_files.read_piece(fd, number)) == piece.digest:
                         return data
     except OSError as error:

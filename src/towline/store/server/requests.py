@@ -309,7 +309,7 @@ class Requests:
             case Deliver():
                 return await self._deliveries.deliver(request.leader.term, request.round)
             case ListDelivered():
-                return self._deliveries.list_delivered(request)
+                return await self._deliveries.list_delivered(request)
             case ReadInPlace():
                 return await self.sender.of_chunks(peer, [await self._deliveries.read(request.address)], None)
             case SurveyDataset() | ListDataset() | StoreDatasetFiles():

@@ -3,24 +3,28 @@
 import asyncio
 from collections import OrderedDict
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import msgspec
 from blake3 import blake3
 
-from towline.host.tasks import cancel_all
+from towline.host.tasks import cancel_all, for_each
 from towline.protocol.jobs import Stored
 from towline.protocol.snapshot import decode_snapshot
 from towline.store.api import Data, Reader
-from towline.store.in_place import PIECE_BYTES, digest_in
+from towline.store.in_place import PIECE_BYTES, count_pieces, digest_in
 from towline.store.paged.tree import decode_paged_tree
 from towline.store.server.delivery.memory import Memory
 from towline.store.server.delivery.named_pieces import NamedPieces
+from towline.store.server.site_files import in_thread
 from towline.store.tree import TREE_VERSION, Extent, File, Tree, cut_extent, decode_tree, read_tree, version_of
 from towline.store.tree_content import extents_within
 from towline.store.tree_namespace import Namespace
+from towline.store.tree_out import write_all
 from towline.store.tree_patterns import Patterns
 
 _CHUNKS_KEPT = 8  # neighbouring small files share one
+_PIECES_AT_ONCE = 8
 
 Parts = list[tuple[int, memoryview]]  # a piece's data, each with its offset in the file. Holes lie between
 
@@ -39,10 +43,17 @@ def hash_piece(parts: Parts, number: int, size_bytes: int) -> bytes:
     return hasher.update(bytes(min(size_bytes, (number + 1) * PIECE_BYTES) - at)).digest()
 
 
+class Input(NamedTuple):
+    file: File
+    is_listed_as_given: bool  # in `Tree.given`
+    submitted_from: bytes  # its absolute path on the submitter's machine
+
+
 class CountedFiles:
-    def __init__(self, roots: Sequence[Stored], reader: Reader, memory: Memory) -> None:
-        self._roots, self._reader = roots, reader
-        self._given: asyncio.Future[Namespace] | None = None
+    def __init__(self, roots: Sequence[Stored], reader: Reader, memory: Memory, room: asyncio.Semaphore) -> None:
+        """`room` bounds the pieces that are in memory."""
+        self._reader, self.room = reader, room
+        self._given: asyncio.Future[tuple[Namespace, set[bytes]]] | None = None
         self._chunks: OrderedDict[str, asyncio.Future[Data]] = OrderedDict()
         self.pages, self.named = memory.pages, NamedPieces(roots, self._reader, memory.summaries)
 
@@ -54,20 +65,43 @@ class CountedFiles:
         self.pages.forget()
         return await asyncio.to_thread(decode_tree, payload), snapshot.in_use or []
 
-    async def given_at(self, inputs: Stored, path: bytes) -> File | None:
+    async def input_at(self, inputs: Stored, path: bytes) -> Input | None:
         """The file that the job started with under this name."""
 
-        async def read() -> Namespace:
-            return await asyncio.to_thread(Namespace, await read_tree(self._reader, inputs.root))
+        async def read() -> tuple[Namespace, set[bytes]]:
+            tree = await read_tree(self._reader, inputs.root)
+            return await asyncio.to_thread(lambda: (Namespace(tree), {tree.entries[at].path for at in tree.given}))
 
         self._given = self._given or asyncio.ensure_future(read())
-        files = await asyncio.shield(self._given)
-        found = files.entries.get(files.resolve(files.directory + b"/" + path))
-        return found if isinstance(found, File) else None
+        files, given = await asyncio.shield(self._given)
+        found = files.entries.get(real := files.resolve(files.directory + b"/" + path))
+        return Input(found, found.path in given, real) if isinstance(found, File) else None
 
     async def read_piece(self, file: File, number: int) -> Parts:
         extents = extents_within(file, number * PIECE_BYTES, (number + 1) * PIECE_BYTES)
         return [(each.offset, cut_extent(memoryview(await self._get(each.chunk)), each)) for each in extents]
+
+    async def copy_piece(self, file: File, number: int, fd: int | None = None) -> bytes:
+        """Gives its digest, and writes it to `fd` if there is one."""
+
+        def write(parts: Parts) -> bytes:
+            if fd is not None:
+                for offset, data in parts:
+                    write_all(fd, data, offset)
+            return hash_piece(parts, number, file.size_bytes)
+
+        async with self.room:
+            return await in_thread(write, await self.read_piece(file, number))
+
+    async def copy(self, file: File, fd: int | None = None) -> bytes:
+        """Likewise, for all pieces."""
+        pieces = [b""] * count_pieces(file.size_bytes)
+
+        async def copy(number: int) -> None:
+            pieces[number] = await self.copy_piece(file, number, fd)
+
+        await for_each(range(len(pieces)), copy, _PIECES_AT_ONCE)
+        return b"".join(pieces)
 
     async def _get(self, chunk: str) -> Data:
         self._chunks[chunk] = getting = self._chunks.pop(chunk, None) or asyncio.ensure_future(self._reader.get(chunk))

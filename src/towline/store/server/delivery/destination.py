@@ -1,48 +1,45 @@
 """One job's changes to one directory. Its calls block, and raise OSError.
 
-A file is written as a draft, entered in the ledger, and only then moved to its name. So an entry whose draft is gone
-has been delivered, whatever the user has done with the file since, and one whose draft is there has not.
+A file is written as a draft, entered in the ledger, given its name, and entered again as named. Users may take, link
+or edit any file here at any time. So only that second entry shows that it has arrived, and only its content shows that
+a file at its name is still that version.
 """
 
 import contextlib
 import errno
-import itertools
 import os
-from collections.abc import Collection, Iterable
+import re
+import stat
+from collections.abc import Collection, Iterable, Sequence
+from dataclasses import dataclass
 
-from blake3 import blake3
+from msgspec.structs import replace
 
-from towline.protocol.delivery import STATE_NAME, Target
+from towline.protocol.delivery import STATE_NAME, Round
+from towline.protocol.deployment import USER_FIELD
 from towline.store.api import digest_of
 from towline.store.in_place import Piece, digest_at
 from towline.store.server import site_files
-from towline.store.server.delivery.ledger import LEDGER_NAME, Entry, Ledger, LedgerIndex, Stamp, has_stamp
-from towline.store.server.in_place_reads import KEPT_PIECES
-from towline.store.server.site_files import closing, names_in, open_directory, open_file, status_at, sync_names
+from towline.store.server.delivery.copies import digests_in, has_pieces, hashed_name, holds, in_the_way, sync_and_check
+from towline.store.server.delivery.ledger import Author, Entry, Ledger, LedgerIndex, Witness
+from towline.store.server.delivery.neighbours import EARLIER_JOBS, Neighbours
+from towline.store.server.in_place_reads import ABSENT, KEPT_PIECES
+from towline.store.server.site_files import closing, names_in, open_directory, open_file, shown, status_at, sync_names
 from towline.store.times import both_times
+from towline.store.tree import is_within
 from towline.store.tree_out import FILE_MODE_BITS, write_all
 
 _DRAFTS = b"drafts"
-_SHARED = b"shared"  # beside the jobs' own folders: it names the files on which more than one of them relies
-_TAKEN_OVER = b"earlier-jobs"  # likewise: what those need of the files that later jobs have replaced
-_UNFINISHED = b".part"  # ends the name of a draft, until an entry may rely on it
+_SEALED_PIECES = EARLIER_JOBS + b"/" + KEPT_PIECES
+_DIGEST = re.compile(rb"[0-9a-f]{64}")
 _NO_HARD_LINKS = (errno.EPERM, errno.EOPNOTSUPP, errno.ENOSYS)
 
 
-def in_the_way() -> OSError:
-    return FileExistsError(errno.EEXIST, "Something that the job has not delivered is in the way. Move that elsewhere")
-
-
-def draft_name(path: bytes, mark: bytes) -> bytes:
-    return blake3(path + b"\0" + mark).hexdigest(16).encode()
-
-
-def _claim_name(path: bytes, stamp: Stamp) -> bytes:
-    return draft_name(path, repr(stamp).encode())
-
-
-def _digests_in(pieces: bytes) -> Iterable[str]:
-    return itertools.takewhile(bool, (digest_at(pieces, number) for number in itertools.count()))
+@dataclass(slots=True)
+class Draft:
+    entry: Entry
+    status: os.stat_result  # when it was checked
+    replaced: os.stat_result | None  # likewise, of the file that it is to replace
 
 
 def _set_attributes(fd: int, entry: Entry) -> None:
@@ -50,9 +47,10 @@ def _set_attributes(fd: int, entry: Entry) -> None:
     os.utime(fd, ns=both_times(entry.stamp[1]))
 
 
-def _open_within_roots(real: bytes, roots: Collection[str], user: str) -> int:
+def _open_within_roots(real: bytes, real_roots: Sequence[bytes], user: str) -> int:
     """A root must exist, since it may be a file system that is not mounted. Only a user's own folder is made."""
-    if (root := site_files.root_above(real, roots)) is None or STATE_NAME in real.split(b"/"):
+    root = next((each for each in real_roots if is_within(real, each)), None)
+    if root is None or STATE_NAME in real.split(b"/"):
         raise PermissionError(errno.EACCES, "It does not lie below one of the site's `deliver_roots`")
     above, _, name = root.rpartition(b"/")
     with (
@@ -63,156 +61,232 @@ def _open_within_roots(real: bytes, roots: Collection[str], user: str) -> int:
         return open_directory(at, real[len(root) :], made_with=0o777)
 
 
+def _give_free_name(source_at: int, source: bytes, at: int, name: bytes) -> None:
+    """Unlike a rename, a link fails if another job has just taken the name. But some file systems have no links."""
+    try:
+        os.link(source, name, src_dir_fd=source_at, dst_dir_fd=at, follow_symlinks=False)
+    except OSError as error:
+        if error.errno == errno.EEXIST or status_at(at, name):
+            raise in_the_way() from None
+        if error.errno not in _NO_HARD_LINKS:
+            raise
+        os.rename(source, name, src_dir_fd=source_at, dst_dir_fd=at)
+
+
+def _keep_pieces(old: int, wanted: Iterable[tuple[int, str]], at: int, folder: bytes) -> None:
+    for number, digest in wanted:
+        if digest_of(data := site_files.read_piece(old, number)) != digest:
+            raise in_the_way()
+        with closing(open_directory(at, folder, made_with=0o777)) as kept:
+            with closing(open_file(kept, digest.encode(), os.O_RDWR | os.O_CREAT)) as fd:
+                write_all(fd, memoryview(data), 0)
+                os.ftruncate(fd, len(data))
+                sync_and_check(fd, [(0, digest)])
+            sync_names(kept)
+
+
+def _lacking(entry: Entry, pieces: Iterable[tuple[int, str]]) -> list[tuple[int, str]]:
+    """Those that would be lost if this entry's file replaced the version before."""
+    before = entry.replaces or b""
+    return [(at, digest) for at, digest in pieces if digest_at(before, at) == digest != digest_at(entry.pieces, at)]
+
+
 class Destination:
     def __init__(
-        self, target: Target, roots: Collection[str], descriptors: contextlib.ExitStack, index: LedgerIndex
+        self, order: Round, roots: Collection[str], descriptors: contextlib.ExitStack, index: LedgerIndex
     ) -> None:
+        """`roots` may end in USER_FIELD."""
+
         def folder(at: int, name: bytes, mode: int) -> int:
             return descriptors.enter_context(closing(open_directory(at, name, made_with=mode)))
 
-        self.real, self._owner = site_files.real_path(os.fsencode(target.directory)), target.owner.encode()
-        self._top = descriptors.enter_context(closing(_open_within_roots(self.real, roots, target.user)))
+        target, author = order.target, Author(int(order.target.job), order.seals, order.target.user)
+        real_roots = {each: site_files.real_path(os.fsencode(each.replace(USER_FIELD, target.user))) for each in roots}
+        self.real = real = site_files.real_path(os.fsencode(target.directory))
+        self.is_private = any(is_within(real, real_roots[each]) for each in roots if each.endswith(USER_FIELD))
+        self._top = descriptors.enter_context(closing(_open_within_roots(real, [*real_roots.values()], target.user)))
         self._all_states = folder(self._top, STATE_NAME, 0o777)
-        self._state = folder(self._all_states, self._owner, 0o777)
-        self._drafts, self._pieces = folder(self._state, _DRAFTS, 0o777), folder(self._state, KEPT_PIECES, 0o777)
-        self.ledger = Ledger(self._state, int(target.job), index)
+        own = target.owner.encode()  # with ledgers of version 1, that was the folder's whole name
+        own = own if status_at(self._all_states, own) else own + b"." + target.site.encode()
+        for name in (own, own + b"." + target.job.encode()):  # once a later try has completed, this one is a stranger
+            self._name, self._state = name, folder(self._all_states, name, 0o777)
+            self.ledger = Ledger(self._state, author, index)
+            if index.author.job <= author.job:
+                break
+            if not index.is_closed:
+                raise OSError(f"Job {index.author.job}, a later rerun, has taken the directory over")
+        self._drafts, self._pieces = folder(self._state, _DRAFTS, 0o700), folder(self._state, KEPT_PIECES, 0o777)
+        self.neighbours = Neighbours(target, real, [*real_roots.values()], self._all_states, self._name)
         self._changed_folders: set[bytes] = set()
+        self._groups: dict[bytes, int | None] = {}  # by folder that is ready: the group that new files get there
+        drafts = set(names_in(self._drafts))
+        if index.author != author:
+            self._seal(drafts)
+        for name in drafts:  # nothing shows that they are still as they were written
+            self._discard(name)
+
+    def _seal(self, drafts: set[bytes]) -> None:
+        for name in filter(_DIGEST.fullmatch, names_in(self._pieces)):
+            with closing(open_directory(self._all_states, _SEALED_PIECES, made_with=0o777)) as at:
+                if not holds(at, name, bytes.fromhex(name.decode())):
+                    with contextlib.suppress(FileNotFoundError):
+                        os.unlink(name, dir_fd=at)  # a crash has torn it
+                    _give_free_name(self._pieces, name, at, name)
+                sync_names(at)
+
+        def has_draft(entry: Entry) -> bool:
+            return hashed_name(entry.path, entry.marks[0]) in drafts
+
+        if self.ledger.index.size_bytes:
+            self.ledger.add(self.ledger.drafted_by_version_1(has_draft) if drafts else [])
+
+    def witness(self) -> Witness:
+        return self.ledger.witness(b"/".join([self.real, STATE_NAME, self._name]))
+
+    def place_of(self, path: bytes) -> bytes:
+        return self.real + b"/" + path
+
+    def path_named_by(self, piece: Piece) -> bytes:
+        """Where below the destination a read of that address leads. Empty, if it leads elsewhere."""
+        real = site_files.real_path(piece.path)
+        return real[len(self.real) + 1 :] if is_within(real, self.real) else b""
 
     def status_of(self, path: bytes) -> os.stat_result | None:
         directory, _, name = path.rpartition(b"/")
         if STATE_NAME in path.split(b"/"):
             raise PermissionError(errno.EACCES, "Towline uses that name itself")
-        with contextlib.suppress(FileNotFoundError), closing(open_directory(self._top, directory)) as at:
-            return status_at(at, name)
-        return None
+        try:
+            with closing(open_directory(self._top, directory)) as at:
+                return status_at(at, name)
+        except FileNotFoundError:
+            return None
+        except NotADirectoryError:
+            obstacle, place = self.status_of(directory), shown(self.place_of(directory))
+            text = f"{place} is in the way of a folder. Move that elsewhere"
+            if obstacle and stat.S_ISLNK(obstacle.st_mode):
+                text = f"{place} is a symbolic link, which a delivery does not follow. Put a folder in its place"
+            raise NotADirectoryError(errno.ENOTDIR, text) from None
 
-    def is_own(self, path: bytes, status: os.stat_result, *stamps: Stamp | None) -> bool:
-        """Whether what lies there is a version that this job has delivered, and that no other job relies on."""
-        with contextlib.suppress(FileNotFoundError):
-            os.close(open_file(self._all_states, _SHARED + b"/" + draft_name(path, b"")))
-            return False
-        return any(has_stamp(status, stamp) for stamp in stamps)
+    def holds(self, path: bytes, pieces: bytes, known: os.stat_result | None = None) -> os.stat_result | None:
+        return holds(self._top, path, pieces, known)
 
-    def share(self, path: bytes) -> None:
-        """Keeps the job that has delivered this file from replacing it."""
-        with closing(open_directory(self._all_states, _SHARED, made_with=0o777)) as at:
-            os.close(open_file(at, draft_name(path, b""), os.O_WRONLY | os.O_CREAT))
-            sync_names(at)
-        with closing(open_file(self._top, path)) as fd:
-            os.fsync(fd)
-
-    def take_over(self, path: bytes, stamp: Stamp) -> None:
-        """Lets this job, and no other, replace that version. `install` then keeps it readable for all others."""
-        with closing(open_directory(self._all_states, _TAKEN_OVER, made_with=0o777)) as at:
-            claim = _claim_name(path, stamp)
-            with contextlib.suppress(FileExistsError):
-                os.symlink(self._owner, claim, dir_fd=at)  # made in one step with its text
-            if os.readlink(claim, dir_fd=at) != self._owner:
-                raise in_the_way()
-            sync_names(at)
-        with contextlib.suppress(FileNotFoundError), closing(open_directory(self._all_states, _SHARED)) as at:
-            os.unlink(draft_name(path, b""), dir_fd=at)
-
-    def was_taken_over(self, path: bytes, stamp: Stamp) -> bool:
-        """Whether another job has been let replace that version. Some file systems keep only whole seconds."""
-        size_bytes, mtime_ns = stamp
-        for each in (stamp, (size_bytes, mtime_ns - mtime_ns % 10**9)):
-            with contextlib.suppress(FileNotFoundError), closing(open_directory(self._all_states, _TAKEN_OVER)) as at:
-                return os.readlink(_claim_name(path, each), dir_fd=at) != self._owner
+    def has_piece(self, path: bytes, number: int, digest: str) -> bool:
+        with contextlib.suppress(*ABSENT), closing(open_file(self._top, path)) as fd:
+            return has_pieces(fd, [(number, digest)])
         return False
 
     def keeps_readable(self, path: bytes, pieces: bytes) -> bool:
         """Whether each of these is still at its place, or among what was kept for earlier jobs."""
-        kept = b"/".join([STATE_NAME, _TAKEN_OVER, KEPT_PIECES, b""])
-        with contextlib.suppress(FileNotFoundError):
-            return all(
-                self.digest_of_piece(path, number) == each or self.digest_of_piece(kept + each.encode(), 0) == each
-                for number, each in enumerate(_digests_in(pieces))
-            )
-        return False
+        kept = b"/".join([STATE_NAME, _SEALED_PIECES, b""])
+        return all(
+            self.has_piece(path, number, each) or self.has_piece(kept + each.encode(), 0, each)
+            for number, each in digests_in(pieces)
+        )
 
-    def digest_of_piece(self, path: bytes, number: int) -> str:
-        with closing(open_file(self._top, path)) as fd:
-            return digest_of(site_files.read_piece(fd, number))
+    def adopt(self, entry: Entry, known: os.stat_result) -> Entry:
+        """Readies a file that was found with the entry's content. Call `sync` before entering the result."""
+        with closing(open_file(self._top, entry.path)) as fd:
+            may_change = entry.is_own and not self.neighbours.forbid_changing(entry.path, entry.pieces)
+            if not self.holds(entry.path, entry.pieces, known):
+                raise in_the_way()
+            if may_change:
+                with contextlib.suppress(PermissionError):  # a copy that the user has put back is the user's
+                    _set_attributes(fd, entry)
+            os.fsync(fd)
+            self._changed_folders.add(entry.path.rpartition(b"/")[0])
+            return replace(entry, changed_ns=os.fstat(fd).st_ctime_ns)
 
-    def unfinished(self) -> list[Entry]:
-        """The entries whose drafts have yet to get their names. It deletes all other drafts."""
-        if not (drafts := set(names_in(self._drafts))):
-            return []
-        self.ledger.load(None)
-        entered = {draft_name(entry.path, entry.marks[0]): entry for entry in self.ledger.entries.values()}
-        for name in drafts - entered.keys():
-            self.discard_draft(name)
-        return [entered[name] for name in drafts & entered.keys()]
+    def _prepare_folder(self, directory: bytes, modes: Sequence[int]) -> int | None:
+        """Makes it, with a mode for each name of its path. Gives its group, if new files there get that."""
+        if directory not in self._groups:
+            above, _, name = directory.rpartition(b"/")
+            if directory:
+                self._prepare_folder(above, modes[:-1])
+                with closing(open_directory(self._top, above)) as at, contextlib.suppress(FileExistsError):
+                    os.mkdir(name, mode := modes[-1] & 0o777 | 0o700, dir_fd=at)
+                    with closing(os.open(name, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW, dir_fd=at)) as fd:
+                        if (made := os.fstat(fd).st_mode) & 0o777 != mode:
+                            os.fchmod(fd, mode | made & stat.S_ISGID)
+                self._changed_folders.add(above)
+            with closing(open_directory(self._top, directory)) as at:
+                status = os.fstat(at)
+            if status.st_dev != os.fstat(self._drafts).st_dev:
+                raise OSError(
+                    errno.EXDEV,
+                    f"{shown(self.place_of(directory))} lies on another file system than {shown(self.real)}. Fetch"
+                    " these files, and give later jobs a DIR that lies on one file system",
+                )
+            self._groups[directory] = status.st_gid if status.st_mode & stat.S_ISGID else None
+        return self._groups[directory]
 
-    def begin_draft(self, name: bytes) -> int:
-        return open_file(self._drafts, name + _UNFINISHED, os.O_RDWR | os.O_CREAT | os.O_EXCL)
+    def begin_draft(self, path: bytes, folder_modes: Sequence[int]) -> int:
+        group = self._prepare_folder(path.rpartition(b"/")[0], folder_modes)
+        fd = open_file(self._drafts, hashed_name(path, b""), os.O_RDWR | os.O_CREAT | os.O_EXCL)
+        if group is not None:
+            with contextlib.suppress(OSError):  # the account may not be in that group
+                os.fchown(fd, -1, group)
+        return fd
 
-    def discard_draft(self, name: bytes) -> None:
-        for each in (name, name + _UNFINISHED):
-            with contextlib.suppress(FileNotFoundError):
-                os.unlink(each, dir_fd=self._drafts)
-
-    def finish_draft(self, fd: int, entry: Entry) -> None:
-        """Syncs it, and reads it back from the disk."""
+    def finish_draft(self, fd: int, entry: Entry, replaced: os.stat_result | None) -> Draft:
         os.ftruncate(fd, entry.stamp[0])
         _set_attributes(fd, entry)
-        os.fsync(fd)
-        os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_DONTNEED)
-        for number, digest in enumerate(_digests_in(entry.pieces)):
-            if digest_of(site_files.read_piece(fd, number)) != digest:
-                raise OSError(errno.EIO, "The disk gave back other bytes than were written")
-        name = draft_name(entry.path, entry.marks[0])
-        os.rename(name + _UNFINISHED, name, src_dir_fd=self._drafts, dst_dir_fd=self._drafts)
+        status = os.fstat(fd)
+        sync_and_check(fd, digests_in(entry.pieces))
+        return Draft(entry, status, replaced)
 
-    def enter(self, entries: list[Entry]) -> None:
-        sync_names(self._drafts)
-        self.ledger.add(entries)
+    def discard_draft(self, path: bytes) -> None:
+        self._discard(hashed_name(path, b""))
 
-    def install(self, entry: Entry, needed: Iterable[Piece]) -> None:
-        """Gives an entry's draft its name. `needed` are the pieces of that path which the job's checkpoints name."""
-        (directory, _, name), draft = entry.path.rpartition(b"/"), draft_name(entry.path, entry.marks[0])
-        if os.lstat(draft, dir_fd=self._drafts).st_nlink == 1:  # else a crash came between the link and the unlink
-            with closing(open_directory(self._top, directory, made_with=0o777)) as at:
-                self._changed_folders.add(directory)
-                if status := status_at(at, name):
-                    if not self.is_own(entry.path, status, entry.earlier):
-                        raise in_the_way()
-                    self._keep_pieces(entry, ((each.number, each.digest) for each in needed), self._pieces)
-                    if entry.taken_over:
-                        folder = _TAKEN_OVER + b"/" + KEPT_PIECES
-                        with closing(open_directory(self._all_states, folder, made_with=0o777)) as lasting:
-                            self._keep_pieces(entry, enumerate(_digests_in(entry.taken_over)), lasting)
-                if status or not self._link_if_free(draft, at, name):
-                    os.rename(draft, name, src_dir_fd=self._drafts, dst_dir_fd=at)
-        self.discard_draft(draft)
+    def _discard(self, name: bytes) -> None:
+        with contextlib.suppress(FileNotFoundError):
+            os.unlink(name, dir_fd=self._drafts)
 
-    def _link_if_free(self, draft: bytes, at: int, name: bytes) -> bool:
-        """Unlike a rename, it fails if another job has just taken the name. False: the file system has no links."""
-        try:
-            os.link(draft, name, src_dir_fd=self._drafts, dst_dir_fd=at, follow_symlinks=False)
-        except OSError as error:
-            if error.errno in _NO_HARD_LINKS:
-                return False
-            raise in_the_way() if error.errno == errno.EEXIST else error from None
-        return True
-
-    def _keep_pieces(self, entry: Entry, needed: Iterable[tuple[int, str]], folder: int) -> None:
-        for number, digest in needed:
-            if digest == digest_at(entry.pieces, number):
-                continue
+    def keep_replaced_pieces(self, draft: Draft, named: Iterable[Piece]) -> None:
+        """Comes before `install`. `named` are pieces that the job's checkpoints name, here or elsewhere."""
+        entry = draft.entry
+        assert entry.replaces is not None
+        needed = {(each.number, each.digest) for each in named if self.path_named_by(each) == entry.path}
+        draft.replaced = self.holds(entry.path, entry.replaces, draft.replaced)
+        if draft.replaced:
             with closing(open_file(self._top, entry.path)) as old:
-                data = site_files.read_piece(old, number)
-            if digest_of(data) == digest:
-                with closing(open_file(folder, digest.encode(), os.O_WRONLY | os.O_CREAT)) as fd:
-                    write_all(fd, memoryview(data), 0)
-                    os.fsync(fd)
-                sync_names(folder)
+                _keep_pieces(old, _lacking(entry, needed), self._state, KEPT_PIECES)
+                _keep_pieces(old, _lacking(entry, digests_in(entry.sealed)), self._all_states, _SEALED_PIECES)
 
-    def update_attributes(self, entry: Entry) -> None:
-        if (status := self.status_of(entry.path)) and self.is_own(entry.path, status, entry.earlier):
-            with closing(open_file(self._top, entry.path)) as fd:
-                _set_attributes(fd, entry)
+    def install(self, draft: Draft) -> Entry:
+        """Gives a draft its name. Call `sync` before entering the result."""
+        entry = draft.entry
+        (directory, _, name), source = entry.path.rpartition(b"/"), hashed_name(entry.path, b"")
+        if not holds(self._drafts, source, entry.pieces, draft.status):
+            raise OSError(errno.EIO, f"Its draft in {shown(STATE_NAME)} was taken or changed, and is written again")
+        with closing(open_file(self._drafts, source)) as new, closing(open_directory(self._top, directory)) as at:
+            self._changed_folders.add(directory)
+            if draft.replaced and status_at(at, name):
+                self._replace(draft, source, at, name)
+            else:
+                self.neighbours.lift_bans(entry.path, entry.pieces)
+                _give_free_name(self._drafts, source, at, name)
+            self._discard(source)
+            status = os.fstat(new)
+        if (status.st_size, status.st_mtime_ns) != (draft.status.st_size, draft.status.st_mtime_ns):
+            raise in_the_way()  # it has been written to since it was checked
+        return replace(entry, state="named", replaces=None, changed_ns=status.st_ctime_ns)
+
+    def _replace(self, draft: Draft, source: bytes, at: int, name: bytes) -> None:
+        entry, before = draft.entry, draft.entry.replaces or b""
+
+        def is_newly_marked() -> bool:
+            return entry.sealed != before and self.neighbours.is_marked(entry.path, before)
+
+        if is_newly_marked() or self.neighbours.forbid_changing(entry.path, before):
+            raise in_the_way()
+        with closing(open_file(at, name)) as old:
+            if not holds(at, name, before, draft.replaced):
+                raise in_the_way()
+            os.rename(source, name, src_dir_fd=self._drafts, dst_dir_fd=at)
+            if is_newly_marked():  # another job has come between the look and the rename
+                _keep_pieces(old, digests_in(before), self._all_states, _SEALED_PIECES)
+        if before != entry.pieces:
+            self.neighbours.lift_bans(entry.path, entry.pieces)
 
     def sync(self) -> None:
         """Makes the new names durable."""
@@ -220,7 +294,9 @@ class Destination:
             directory = self._changed_folders.pop()
             with contextlib.suppress(FileNotFoundError), closing(open_directory(self._top, directory)) as at:
                 sync_names(at)
-        sync_names(self._drafts)
+
+    def keeps_for_earlier_jobs(self) -> bool:
+        return status_at(self._all_states, EARLIER_JOBS) is not None
 
     def kept_pieces(self) -> set[str]:
         return set(map(os.fsdecode, names_in(self._pieces)))
@@ -229,15 +305,9 @@ class Destination:
         for digest in digests:
             os.unlink(digest, dir_fd=self._pieces)
 
-    def clear_up(self) -> None:
-        """Leaves nothing but the pieces that are still needed, and what other jobs use."""
-        os.unlink(LEDGER_NAME, dir_fd=self._state)
-        with contextlib.suppress(OSError):  # a folder is not empty
-            for name, at in ((_DRAFTS, self._state), (KEPT_PIECES, self._state), (self._owner, self._all_states)):
-                os.rmdir(name, dir_fd=at)
-            if names_in(self._all_states) == [_SHARED]:
-                with closing(open_directory(self._all_states, _SHARED)) as at:
-                    for name in names_in(at):
-                        os.unlink(name, dir_fd=at)
-                os.rmdir(_SHARED, dir_fd=self._all_states)
-            os.rmdir(STATE_NAME, dir_fd=self._top)
+    def close(self) -> None:
+        """Leaves the list of the job's own files, which a rerun or a later job needs, and the pieces that are kept."""
+        for name in (_DRAFTS, KEPT_PIECES):
+            with contextlib.suppress(OSError):  # it is not empty
+                os.rmdir(name, dir_fd=self._state)
+        self.ledger.close()

@@ -1,53 +1,72 @@
-"""The list of what a job has delivered to one directory. It lies there too, so it shares the files' fate.
+"""The list of what a job and its reruns have delivered to one directory. It lies there, and shares the files' fate.
 
-A batch that a crash has torn was never acted on.
+A batch that a crash has torn was never acted on. Each batch names its try and that try's count of seals. What was
+entered under another try or count is *sealed*: other jobs may have learnt its address, so it must stay readable.
 """
 
+import contextlib
 import errno
 import os
-import stat
 from array import array
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
+from typing import Literal, NamedTuple
 
 import msgspec
 
+from towline.host.tasks import batches
 from towline.protocol.base import Versioned
 from towline.protocol.versions import decode_versioned
 from towline.store.api import invalid
 from towline.store.server.checked_batches import framed, read_batches
-from towline.store.server.site_files import closing, open_file, sync_names
-from towline.store.times import both_times
+from towline.store.server.site_files import closing, open_file, open_top, real_path, sync_names
 from towline.store.tree_out import write_all
 
-LEDGER_VERSION = 1
+LEDGER_VERSION = 2
 LEDGER_NAME = b"ledger"
+ENTRIES_PER_BATCH = 512
+_HEAD_BYTES = 24  # of a batch, which hold its length and its hash
 
 Stamp = tuple[int, int]  # a file's size and modification time
 
 
 class Entry(msgspec.Struct, array_like=True, gc=False):
+    """Its `state` says what is known of the copy.
+
+    - "drafted": it may or may not have got its name.
+    - "named": its checked bytes have had their name, durably. Only this lets the stores drop the file.
+    - "inherited": the stores had dropped the file before, so nobody has looked at it.
+    """
+
     path: bytes
     stamp: Stamp
     mode: int
     pieces: bytes  # as in `DeliveredFile`
     marks: tuple[bytes, bytes]  # of the extents that it was written from, and of those that name this copy
     is_own: bool  # otherwise an equal file was there already, and the job may not replace it
-    earlier: Stamp | None = None  # of the job's own version before, which a crash may have left in place
-    taken_over: bytes = b""  # the pieces of an earlier job's version that lay here, which must stay readable
+    earlier: Stamp | None = None  # only in version 1, where it stood for `replaces`
+    sealed: bytes = b""  # the pieces of the last sealed version that lay here
+    state: Literal["drafted", "named", "inherited"] = "named"
+    replaces: bytes | None = None  # while it is drafted: the pieces of the version that may still lie at its name
+    changed_ns: int = 0  # the `st_ctime_ns` of the file at its name, when that was last known to be the job's own
+
+
+class Author(NamedTuple):
+    job: int
+    seals: int  # as in `Round`
+    user: str
+
+
+NOBODY = Author(0, -1, "")
 
 
 class _Batch(Versioned):
     job: int
     entries: list[Entry]
-
-
-def has_stamp(status: os.stat_result, stamp: Stamp | None) -> bool:
-    """Some file systems keep only whole seconds."""
-    if stamp is None or not stat.S_ISREG(status.st_mode):
-        return False
-    return status.st_size == stamp[0] and 0 <= both_times(stamp[1])[1] - status.st_mtime_ns < 10**9
+    seals: int = NOBODY.seals
+    user: str = NOBODY.user
+    is_last: bool = False  # of a try that has completed
 
 
 @dataclass
@@ -56,8 +75,27 @@ class LedgerIndex:
 
     batches: list[tuple[int, "array[int]"]] = field(default_factory=list)  # each one's offset, and its paths' `hash`
     size_bytes: int = 0
-    newest_job: int = 0
+    author: Author = NOBODY  # of the last batch
+    is_closed: bool = False
     version: tuple[int, ...] = ()  # of the file
+
+
+class Witness(NamedTuple):
+    """Recognises a ledger again, even if it has grown."""
+
+    path: bytes
+    inode: int
+    offset: int
+    head: bytes  # of the batch there
+
+    def is_intact(self) -> bool:
+        with (
+            contextlib.suppress(OSError),
+            closing(open_top()) as top,
+            closing(open_file(top, real_path(self.path))) as fd,
+        ):
+            return (os.fstat(fd).st_ino, os.pread(fd, len(self.head), self.offset)) == (self.inode, self.head)
+        return False
 
 
 def _version(fd: int) -> tuple[int, ...]:
@@ -66,68 +104,114 @@ def _version(fd: int) -> tuple[int, ...]:
 
 
 def _decode(data: bytes) -> _Batch:
-    return decode_versioned("a list of delivered files", data, _Batch, LEDGER_VERSION, error=invalid)
+    return decode_versioned("a list of delivered files", data, _Batch, LEDGER_VERSION, oldest=1, error=invalid)
+
+
+def _batch(author: Author, entries: Iterable[Entry], *, is_last: bool = False) -> _Batch:
+    return _Batch(LEDGER_VERSION, author.job, list(entries), author.seals, author.user, is_last)
+
+
+def _has_changed() -> OSError:
+    return OSError(errno.EIO, "Its list of delivered files has changed meanwhile")
 
 
 class Ledger:
     """Its calls block."""
 
-    def __init__(self, at: int, job: int, index: LedgerIndex) -> None:
-        """It makes `index` anew unless the file is as that was left."""
-        self._at, self._job, self._index = at, job, index
+    def __init__(self, at: int, author: Author, index: LedgerIndex) -> None:
+        """It makes `index` anew unless the file is as that was left. With NOBODY as the author, it only reads."""
+        self._at, self._author, self.index = at, author, index
+        self._reserved_bytes = 0
         self.entries: dict[bytes, Entry] = {}  # only those that have been loaded or added
         self.of_earlier_tries: set[bytes] = set()  # the entries that were made before this rerun
-        with open(open_file(at, LEDGER_NAME, os.O_RDONLY | os.O_CREAT), "rb") as file:
-            self.is_as_left = index.version == _version(file.fileno())
+        self.sealed: set[bytes] = set()
+        with open(open_file(at, LEDGER_NAME, os.O_RDONLY | os.O_CREAT * (author != NOBODY)), "rb") as file:
+            self.is_as_left = index.version == (version := _version(file.fileno()))
             if not self.is_as_left:
-                index.batches, index.size_bytes, index.newest_job = [], 0, 0
+                index.batches, index.size_bytes, index.author, index.is_closed = [], 0, NOBODY, False
                 for batch in map(_decode, read_batches(file)):
                     self._note_batch(batch, file.tell())
-                index.version = _version(file.fileno())
-        self.newest_job = max(job, index.newest_job)
+                index.version = version
 
     def load(self, paths: Iterable[bytes] | None) -> None:
         """Adds the newest entries of these paths to `entries`. None stands for all."""
         wanted = None if paths is None else set(paths).difference(self.entries)
         hashes = Counter(map(hash, wanted or ()))
         with open(open_file(self._at, LEDGER_NAME), "rb") as file:
-            for offset, held in reversed(self._index.batches):
+            for offset, held in reversed(self.index.batches):
                 if wanted is not None and (not hashes or hashes.keys().isdisjoint(held)):
                     continue
                 file.seek(offset)
                 if (data := next(read_batches(file), None)) is None:
-                    raise OSError(errno.EIO, "Its list of delivered files has changed meanwhile")
+                    raise _has_changed()
                 for entry in reversed((batch := _decode(data)).entries):
                     if entry.path not in self.entries and (wanted is None or entry.path in wanted):
-                        self._note(batch.job, entry)
+                        self._note(batch, entry)
                         hashes[key := hash(entry.path)] -= 1
                         if hashes[key] <= 0:
                             del hashes[key]
 
+    def drafted_by_version_1(self, has_draft: Callable[[Entry], bool]) -> list[Entry]:
+        """That version recorded no naming. An entry without a draft has to count, since its file may be on tape."""
+        drafted, versions = dict[bytes, Entry](), dict[tuple[bytes, Stamp], bytes]()
+        with open(open_file(self._at, LEDGER_NAME), "rb") as file:
+            for batch in map(_decode, read_batches(file)):
+                if batch.version > 1:
+                    return []
+                for entry in batch.entries:
+                    drafted.pop(entry.path, None)
+                    if has_draft(entry):
+                        replaces = versions.get((entry.path, entry.earlier), entry.sealed) if entry.earlier else None
+                        drafted[entry.path] = msgspec.structs.replace(entry, state="drafted", replaces=replaces)
+                    versions[entry.path, entry.stamp] = entry.pieces
+        return list(drafted.values())
+
     def add(self, entries: Sequence[Entry]) -> None:
-        """Returns once they are synced."""
-        index, batch = self._index, _Batch(LEDGER_VERSION, self._job, list(entries))
-        data = framed(msgspec.msgpack.encode(batch))
+        """Returns once they are synced. Zeros hold the room for recording the drafts' names, should the disk fill."""
+        index, batch = self.index, _batch(self._author, entries)
+        data, drafts = framed(msgspec.msgpack.encode(batch)), sum(entry.state == "drafted" for entry in entries)
+        reserved_bytes = drafts and len(data) + 8 * drafts
         with closing(open_file(self._at, LEDGER_NAME, os.O_WRONLY)) as fd:
-            os.ftruncate(fd, index.size_bytes)
-            write_all(fd, memoryview(data), index.size_bytes)
+            if _version(fd)[:2] != index.version[:2]:
+                raise _has_changed()
+            os.ftruncate(fd, index.size_bytes + min(self._reserved_bytes, len(data)))
+            write_all(fd, memoryview(data + bytes(reserved_bytes)), index.size_bytes)
             os.fsync(fd)
             version = _version(fd)
         if not index.size_bytes:
             sync_names(self._at)
         self._note_batch(batch, index.size_bytes + len(data))
-        index.version = version
+        index.version, self._reserved_bytes = version, reserved_bytes
         for entry in entries:
-            self._note(self._job, entry)
+            self._note(batch, entry)
+
+    def close(self) -> None:
+        """Leaves only what shows which files are the job's own. Otherwise each leg would list all earlier output."""
+        self.load(None)
+        own, new_name = [entry for entry in self.entries.values() if entry.is_own], LEDGER_NAME + b".new"
+        kept = [_batch(NOBODY, some) for some in batches(own, ENTRIES_PER_BATCH)]
+        data = b"".join(map(framed, map(msgspec.msgpack.encode, [*kept, _batch(self._author, [], is_last=True)])))
+        with closing(open_file(self._at, new_name, os.O_WRONLY | os.O_CREAT | os.O_TRUNC)) as fd:
+            write_all(fd, memoryview(data), 0)
+            os.fsync(fd)
+        os.rename(new_name, LEDGER_NAME, src_dir_fd=self._at, dst_dir_fd=self._at)
+
+    def witness(self, folder: bytes) -> Witness:
+        """`folder` is the absolute path of the one that it lies in."""
+        offset, length = (self.index.batches[-1][0], _HEAD_BYTES) if self.index.batches else (0, 0)
+        with closing(open_file(self._at, LEDGER_NAME)) as fd:
+            return Witness(folder + b"/" + LEDGER_NAME, self.index.version[0], offset, os.pread(fd, length, offset))
 
     def _note_batch(self, batch: _Batch, end: int) -> None:
-        index = self._index
+        index = self.index
         index.batches.append((index.size_bytes, array("q", [hash(entry.path) for entry in batch.entries])))
-        index.size_bytes, index.newest_job = end, max(index.newest_job, batch.job)
+        index.size_bytes, index.author, index.is_closed = end, Author(batch.job, batch.seals, batch.user), batch.is_last
 
-    def _note(self, job: int, entry: Entry) -> None:
+    def _note(self, batch: _Batch, entry: Entry) -> None:
         self.entries[entry.path] = entry
-        if job == self._job:
-            self.of_earlier_tries.discard(entry.path)
-        else:
+        self.of_earlier_tries.discard(entry.path)
+        self.sealed.discard(entry.path)
+        if batch.job != self._author.job:
             self.of_earlier_tries.add(entry.path)
+        if (batch.job, batch.seals) != self._author[:2]:
+            self.sealed.add(entry.path)

@@ -14,6 +14,13 @@ class Memory:
     ledger: LedgerIndex = field(default_factory=LedgerIndex)
     pages: ChangedPages = field(default_factory=ChangedPages)
     summaries: Summaries = field(default_factory=dict)
+    real: bytes = b""  # where the destination lay
+
+    def follow(self, real: bytes, *, is_ledger_as_left: bool) -> None:
+        """The pages' offers hold only for the ledger and the place that they were made from."""
+        if real != self.real or not is_ledger_as_left:
+            self.pages.forget()
+        self.real = real
 
     @property
     def size_bytes(self) -> int:

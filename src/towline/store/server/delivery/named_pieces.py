@@ -18,7 +18,7 @@ from towline.store.tree import TREE_VERSION, Extent, File, decode_tree, version_
 
 _PAGES_AT_ONCE = 8
 
-Summaries = dict[str, "array[int]"]  # by page or flat tree: the `hash` of each place and digest that it names
+Summaries = dict[str, "array[int]"]  # by page or flat tree: the `hash` of each digest that it names
 
 
 def _in_flat_tree(payload: bytes) -> Iterable[Extent]:
@@ -40,8 +40,8 @@ class NamedPieces:
         self._parts: dict[Digest, list[tuple[StoredPage, bool]]] = {}  # by root: its pages, or with True its flat tree
         self._pieces: dict[str, set[Piece]] = {}  # of the parts that have matched
 
-    async def find(self, wanted: set[bytes] | set[Digest]) -> set[Piece]:
-        """Those with any of these real paths, or of these digests."""
+    async def find(self, wanted: set[Digest]) -> set[Piece]:
+        """Those with any of these digests."""
         hashes, keys, passed_over = set(map(hash, wanted)), set[str](), set[str]()
 
         async def look_at(part: tuple[StoredPage, bool]) -> None:
@@ -66,7 +66,7 @@ class NamedPieces:
         present = {key_of(page) for page, _ in itertools.chain(*self._parts.values())}
         for key in self._summaries.keys() - present if wanted else ():
             del self._summaries[key]
-        return {each for key in keys for each in self._pieces[key] if each.path in wanted or each.digest in wanted}
+        return {each for key in keys for each in self._pieces[key] if each.digest in wanted}
 
     async def _parts_of(self, root: Digest) -> list[tuple[StoredPage, bool]]:
         if root not in self._parts:
@@ -80,5 +80,5 @@ class NamedPieces:
     def _summarise(self, key: str, payload: bytes, is_flat: bool) -> set[Piece]:
         chunks = (extent.chunk for extent in (_in_flat_tree if is_flat else _in_page)(payload))
         pieces = {Piece.at(chunk) for chunk in chunks if is_in_place(chunk) and not is_in_dataset(chunk)}
-        self._summaries[key] = array("q", {hash(name) for piece in pieces for name in (piece.path, piece.digest)})
+        self._summaries[key] = array("q", {hash(piece.digest) for piece in pieces})
         return pieces

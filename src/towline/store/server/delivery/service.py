@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 
 from towline.protocol.base import Digest, Refusal
 from towline.protocol.delivery import Delivered, DeliveredFile, ListDelivered, Round, roots_for
+from towline.protocol.deployment import USER_FIELD
 from towline.protocol.transfers import Urgency
 from towline.store.api import Reader, StoreError
 from towline.store.client import NearestReader
@@ -17,6 +18,7 @@ from towline.store.in_place import Piece
 from towline.store.server.delivery.changed_pages import Offer
 from towline.store.server.delivery.content import CountedFiles
 from towline.store.server.delivery.destination import Destination
+from towline.store.server.delivery.ledger import Witness
 from towline.store.server.delivery.memory import Memory
 from towline.store.server.delivery.round import DeliveryRound
 from towline.store.server.in_place_reads import read_checked
@@ -30,12 +32,14 @@ _OFFERS_KEPT = 2  # a cut may name the checkpoint before the one that has just b
 _PAGE_BYTES = 8 << 20
 _MEMORIES_BYTES, _BYTES_PER_MEMORY = 256 << 20, 64 << 10  # in all, and the least that one is counted as
 
+_Offers = dict[Digest, tuple[Offer, Witness]]  # by root, each with the ledger that it rests on
+
 
 @dataclass
 class _Job:
     turn: asyncio.Lock = field(default_factory=asyncio.Lock)
     newest: tuple[int, int] = (0, 0)  # the term and the ticket
-    offers: dict[str, dict[Digest, Offer]] = field(default_factory=dict)  # by directory, and by root
+    offers: dict[str, _Offers] = field(default_factory=dict)  # by directory
 
 
 class DeliveryService:
@@ -48,7 +52,7 @@ class DeliveryService:
 
     async def read(self, address: str) -> bytes:
         async with self._reads:
-            roots = roots_for(self._fleet.network.deployment, self._site, "")
+            roots = roots_for(self._fleet.network.deployment, self._site, USER_FIELD)
             return await in_thread(read_checked, Piece.at(address), roots)
 
     async def deliver(self, term: int, order: Round) -> Delivered:
@@ -76,30 +80,29 @@ class DeliveryService:
             except StoreError as error:
                 return error
 
-    async def _carry_out(self, order: Round, offers: dict[Digest, Offer]) -> Delivered:
+    async def _carry_out(self, order: Round, offers: _Offers) -> Delivered:
         target, others = order.target, order.inputs.sites if order.inputs else []
         memory, _ = self._memories.pop(key := (target.owner, target.job, target.directory), (Memory(), 0))
-        counted = CountedFiles(
-            order.roots, self._reader_for(list(dict.fromkeys([*order.roots[0].sites, *others]))), memory
-        )
-        roots = roots_for(self._fleet.network.deployment, self._site, target.user)
+        reader = self._reader_for(list(dict.fromkeys([*order.roots[0].sites, *others])))
+        counted = CountedFiles(order.roots, reader, memory, self._pieces)
+        roots = roots_for(self._fleet.network.deployment, self._site, USER_FIELD)
         with contextlib.ExitStack() as descriptors:
-            destination = await in_thread(Destination, target, roots, descriptors, memory.ledger)
-            if (newest := destination.ledger.newest_job) > int(target.job):
-                raise OSError(f"Job {newest}, a later rerun, has taken the directory over")
-            delivery = DeliveryRound(order, destination, counted, self._pieces)
+            destination = await in_thread(Destination, order, roots, descriptors, memory.ledger)
+            memory.follow(destination.real, is_ledger_as_left=destination.ledger.is_as_left)
+            delivery = DeliveryRound(order, destination, counted)
             try:
                 if order.closes:
                     offers.clear()
                     await delivery.delete_unneeded_pieces()
-                    await in_thread(destination.clear_up)
+                    await in_thread(destination.close)
                     return Delivered()
                 result, offer = await delivery.deliver()
+                witness = await in_thread(destination.witness)
             finally:
                 await counted.close()
         self._remember(key, memory)
         offers.pop(order.roots[0].root, None)
-        offers[order.roots[0].root] = offer
+        offers[order.roots[0].root] = offer, witness
         for root in list(offers)[:-_OFFERS_KEPT]:
             del offers[root]
         return result
@@ -114,10 +117,13 @@ class DeliveryService:
     def _reader_for(self, sites: Sequence[str]) -> Reader:
         return NearestReader(self._fleet, sites, self._chunks, Urgency.PERIODIC, lambda: None)
 
-    def list_delivered(self, request: ListDelivered) -> list[DeliveredFile]:
+    async def list_delivered(self, request: ListDelivered) -> list[DeliveredFile]:
         job = self._jobs.get(request.target.owner) or _Job()
-        if (offer := job.offers.get(request.target.directory, {}).get(request.root)) is None:
+        if (offered := job.offers.get(request.target.directory, {}).get(request.root)) is None:
             raise StoreError("it has restarted since that delivery")
+        offer, witness = offered
+        if not await in_thread(witness.is_intact):
+            raise StoreError("the destination has gone since that delivery")
         try:
             taken = Patterns(request.taken)
         except Refusal as refusal:

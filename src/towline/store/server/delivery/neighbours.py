@@ -1,0 +1,139 @@
+"""What jobs that reach the same files leave for each other in `.towline-delivery`. Its calls block.
+
+One destination may lie inside another, so a file concerns every such folder above it.
+
+A job that counts an equal file as delivered leaves a *mark*: a folder that is named after the file's path and content.
+Whoever replaces a marked version keeps it readable. A link in the folder, one for each user, also forbids replacing it.
+"""
+
+import contextlib
+import os
+import threading
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+
+from towline.protocol.delivery import STATE_NAME, Target
+from towline.store.api import StoreError
+from towline.store.server.delivery.copies import hashed_name, in_the_way
+from towline.store.server.delivery.ledger import LEDGER_NAME, NOBODY, Entry, Ledger, LedgerIndex, Stamp
+from towline.store.server.in_place_reads import ABSENT
+from towline.store.server.site_files import closing, names_in, open_directory, open_top, status_at, sync_names
+from towline.store.tree import is_within, parents_of
+
+EARLIER_JOBS = b"earlier-jobs"  # beside the jobs' own folders: what other jobs may need of files that were replaced
+_MARKS = b"shared"
+_HEIR = b"heir"  # as a link's text in place of an owner: it holds up only other users' jobs
+
+
+def _claim_name(path: bytes, stamp: Stamp) -> bytes:
+    return hashed_name(path, repr(stamp).encode())
+
+
+def _mark_name(path: bytes, pieces: bytes) -> bytes:
+    return hashed_name(path, b"content" + pieces)
+
+
+def _former_mark_name(path: bytes) -> bytes:
+    """Beside ledgers of version 1, a mark was an empty file that stood for any content."""
+    return hashed_name(path, b"")
+
+
+def _link_once(text: bytes, at: int, name: bytes) -> None:
+    with contextlib.suppress(FileExistsError):
+        os.symlink(text, name, dir_fd=at)  # made in one step with its text
+    sync_names(at)
+
+
+class Neighbours:
+    def __init__(self, target: Target, real: bytes, real_roots: Sequence[bytes], states: int, own: bytes) -> None:
+        """`states` is the destination's `.towline-delivery`, and `own` the name of the job's folder there."""
+        self._real, self._real_roots, self._states, self._own = real, real_roots, states, own
+        self._owner, self._user = target.owner.encode(), hashed_name(target.user.encode(), b"")
+        self._indexes = defaultdict[tuple[bytes, bytes], LedgerIndex](LedgerIndex)
+        self._reading = threading.Lock()
+
+    def _states_above(self, path: bytes) -> Iterator[tuple[int, bytes, bytes]]:
+        """Yields each `.towline-delivery`, with its destination and the file's path below that."""
+        place = self._real + b"/" + path
+        with closing(open_top()) as top:
+            for parent in parents_of(place):
+                if any(is_within(parent, root) for root in self._real_roots):
+                    try:
+                        fd = open_directory(top, parent + b"/" + STATE_NAME)
+                    except ABSENT:
+                        continue
+                    with closing(fd):
+                        yield fd, parent, place[len(parent) + 1 :]
+
+    def mark(self, path: bytes, pieces: bytes, *, is_heir: bool) -> None:
+        for states, _, below in self._states_above(path):
+            with closing(open_directory(states, _MARKS + b"/" + _mark_name(below, pieces), made_with=0o777)) as at:
+                _link_once(_HEIR if is_heir else self._owner, at, self._user)
+
+    def _links_in_mark(self, path: bytes, pieces: bytes) -> dict[bytes, bytes] | None:
+        with contextlib.suppress(FileNotFoundError), closing(open_directory(self._states, _MARKS)) as marks:
+            former = {self._user: b""} if status_at(marks, _former_mark_name(path)) else {}
+            if not status_at(marks, name := _mark_name(path, pieces)):
+                return former or None
+            with closing(open_directory(marks, name)) as at:
+                return {user: os.readlink(user, dir_fd=at) for user in names_in(at)} | former
+        return None
+
+    def is_marked(self, path: bytes, pieces: bytes) -> bool:
+        return self._links_in_mark(path, pieces) is not None
+
+    def forbid_changing(self, path: bytes, pieces: bytes) -> bool:
+        links = self._links_in_mark(path, pieces) or {}
+        return any(user != self._user or text not in (self._owner, _HEIR) for user, text in links.items())
+
+    def lift_bans(self, path: bytes, pieces: bytes) -> None:
+        """For when the file that others counted as delivered has gone, or has been taken over."""
+        with contextlib.suppress(FileNotFoundError), closing(open_directory(self._states, _MARKS)) as marks:
+            with contextlib.suppress(FileNotFoundError):
+                os.unlink(_former_mark_name(path), dir_fd=marks)
+            with closing(open_directory(marks, _mark_name(path, pieces))) as at:
+                for user in names_in(at):
+                    os.unlink(user, dir_fd=at)
+
+    def take_over(self, path: bytes, pieces: bytes, stamp: Stamp) -> None:
+        """Lets this job, and no other, replace that version."""
+        if any(user != self._user for user in self._links_in_mark(path, pieces) or ()):
+            raise in_the_way()
+        with closing(open_directory(self._states, EARLIER_JOBS, made_with=0o777)) as at:
+            _link_once(self._owner, at, claim := _claim_name(path, stamp))
+            if os.readlink(claim, dir_fd=at) != self._owner:
+                raise in_the_way()
+        self.lift_bans(path, pieces)
+
+    def was_taken_over(self, path: bytes, stamp: Stamp) -> bool:
+        """Whether another job has been let replace that version. Some file systems keep only whole seconds."""
+        size_bytes, mtime_ns = stamp
+        for each in (stamp, (size_bytes, mtime_ns - mtime_ns % 10**9)):
+            with contextlib.suppress(FileNotFoundError), closing(open_directory(self._states, EARLIER_JOBS)) as at:
+                return os.readlink(_claim_name(path, each), dir_fd=at) != self._owner
+        return False
+
+    def last_writer(self, path: bytes, pieces: bytes, status: os.stat_result) -> tuple[Entry, str] | None:
+        """The entry and the user of the other job that has last written this content there, or may be doing so."""
+        found = []
+        with self._reading:
+            for entry, user in self._entries_of_others(path):
+                if entry.is_own and entry.pieces == pieces:
+                    if entry.changed_ns == status.st_ctime_ns:
+                        return entry, user
+                    found.append((entry, user))
+        return max(found, key=lambda each: (each[0].state == "drafted", each[0].changed_ns), default=None)
+
+    def _entries_of_others(self, path: bytes) -> Iterator[tuple[Entry, str]]:
+        """The newest ledgers come first, since the one that is sought is usually the previous leg's."""
+        for states, parent, below in self._states_above(path):
+            times_ns = {}
+            for name in names_in(states):
+                if (parent, name) != (self._real, self._own):
+                    with contextlib.suppress(*ABSENT):
+                        times_ns[name] = os.lstat(name + b"/" + LEDGER_NAME, dir_fd=states).st_mtime_ns
+            for name in sorted(times_ns, key=times_ns.__getitem__, reverse=True):
+                with contextlib.suppress(*ABSENT, StoreError), closing(open_directory(states, name)) as at:
+                    ledger = Ledger(at, NOBODY, self._indexes[parent, name])
+                    ledger.load([below])
+                    yield from ((entry, ledger.index.author.user) for entry in ledger.entries.values())
