@@ -5,6 +5,7 @@ import os
 import random
 import signal
 import subprocess
+from fnmatch import fnmatch
 
 import pytest
 
@@ -14,6 +15,7 @@ from tests.support.scenario import files_of
 from towline.client import Client, Job, Refusal
 from towline.protocol import waits
 from towline.protocol.deployment import Timing
+from towline.store.api import digest_of
 
 QUOTA_BYTES = 120_000_000
 TIMING = Timing(lease_s=6.0, patience_s=30.0)
@@ -104,6 +106,11 @@ class Puppet:
         return files_of(self.top / "out")
 
 
+def arrived(there):
+    """All files but the list of them, which stays."""
+    return {name: data for name, data in files_of(there).items() if not fnmatch(name, ".towline-delivery/*/ledger")}
+
+
 def stored_bytes(client):
     return max(each.stored_bytes for each in client.sites())
 
@@ -128,8 +135,8 @@ def test_dropped_files_are_read_changed_renamed_and_removed_on_any_node(lab, cli
     expected |= {"hist.2": b"new\n", "hist.3": b"other\n", "hist.back": first["hist.3"]}
     expected["hist.5"] = b"X" + first["hist.5"][1:]
     assert job.finish() == expected
-    assert files_of(job.there) == expected | {"hist.4": first["hist.4"]}
-    assert sorted(os.listdir(job.there)) == sorted([*expected, "hist.4"])
+    assert arrived(job.there) == expected | {"hist.4": first["hist.4"]}
+    assert sorted(os.listdir(job.there)) == sorted([*expected, "hist.4", ".towline-delivery"])
     assert all(map(job.is_dropped, expected))
     wait_until(lambda: stored_bytes(client) < submitted_bytes + 3_000_000)
 
@@ -144,7 +151,7 @@ def test_what_is_open_read_back_or_taken_stays_in_the_stores(client, tmp_path):
     (job.there / "hist.read").unlink(), (job.there / "hist.taken").unlink()
     job.move()
     assert job.finish() == {f"hist.{name}": f"{name}\n".encode() for name in ("read", "taken", "plain", "open")}
-    assert sorted(os.listdir(job.there)) == ["hist.open", "hist.plain"]  # the others do not come a second time
+    assert sorted(arrived(job.there)) == ["hist.open", "hist.plain"]  # the others do not come a second time
     client.release(heir), client.wait(heir, 60)
     assert b"".join(client.logs(heir[0])) == b"taken\n"
 
@@ -172,9 +179,21 @@ def test_a_dropped_file_that_the_user_has_taken_fails_only_its_readers(lab, clie
         assert done.returncode == 1 and f"{job.there}/hist.1" in done.stderr and "Traceback" not in done.stderr
 
     (job.there / "hist.1").write_text("1\n")
-    [job.id] = client.rerun(job.id, from_checkpoint=True)
+    [job.id] = client.rerun(first_try := job.id, from_checkpoint=True)
     job.do("echo 3 >> hist.2")
-    assert job.finish() == files_of(job.there) == {"hist.1": b"1\n", "hist.2": b"2\n3\n"}
+    assert job.finish() == (expected := {"hist.1": b"1\n", "hist.2": b"2\n3\n"})
+    assert b"".join(client.cat(first_try, "hist.2")) == (earlier := b"2\n")
+    assert arrived(job.there) == expected | {f".towline-delivery/earlier-jobs/pieces/{digest_of(earlier)}": earlier}
+
+
+def test_a_file_is_not_dropped_once_its_destination_has_gone(client, tmp_path):
+    job = Puppet(client, tmp_path)
+    job.do("echo January > hist.1")
+    client.checkpoint(job.id)
+    wait_until(lambda: any(line.kind == "delivered" for line in client.story(job.id)))
+    job.there.rename(tmp_path / "lost")
+    client.checkpoint(job.id), client.checkpoint(job.id)
+    assert job.finish() == arrived(job.there) == {"hist.1": b"January\n"}
 
 
 def test_work_that_is_rolled_back_is_never_delivered(lab, client, tmp_path):
@@ -185,7 +204,7 @@ def test_work_that_is_rolled_back_is_never_delivered(lab, client, tmp_path):
     assert not list(job.there.glob("hist.*"))
     job.checkpoint_until((job.there / "hist.drawn").exists)
     first = (job.there / "hist.drawn").read_bytes()
-    assert job.finish() == files_of(job.there) == {"hist.drawn": first}
+    assert job.finish() == arrived(job.there) == {"hist.drawn": first}
 
 
 def test_a_fast_writer_waits_for_a_missing_destination_and_then_outgrows_the_quota(client, tmp_path):
@@ -231,7 +250,7 @@ def test_a_rerun_delivers_again_what_the_user_has_cleared_away(client, tmp_path)
     (job.there / "hist.1").unlink()
     [job.id], job.steps = client.rerun(job.id), 0
     job.do("cat data > hist.1")
-    assert job.finish() == files_of(job.there) == {"hist.1": DATA}
+    assert job.finish() == arrived(job.there) == {"hist.1": DATA}
 
 
 LEG = """#!/bin/bash
@@ -256,7 +275,7 @@ def test_legs_change_the_files_that_earlier_legs_have_delivered(lab, client, tmp
 def test_run_does_not_append_the_lines_that_were_delivered_to_its_own_directory(lab, client, tmp_path):
     (here := tmp_path / "in").mkdir()
     lab.towline("run", "-n", 1, "--deliver", f"hist.*:west:{here}", "--", "sh", "-c", "echo 1 >> hist.log", cwd=here)
-    assert files_of(here) == {"hist.log": b"1\n"}
+    assert arrived(here) == {"hist.log": b"1\n"}
 
 
 @contextlib.contextmanager
