@@ -11,7 +11,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-enum { DIRECTORY = 1, UMASK, FLAGS, FILES, PROGRAM = FILES + 3 };
+enum { DIRECTORY = 1, UMASK, FLAGS, FILES, NAMES_IN_FOLDERS = FILES + 3, PROGRAM = NAMES_IN_FOLDERS + 2 };
 enum { LOOK_MS = 25, COMPARED_BYTES = 4096 };
 
 static _Noreturn void give_up(const char *what) {
@@ -27,6 +27,14 @@ static int open_file(char *path, int flags) {
     int fd = open(path, flags | O_CLOEXEC, 0666);
     if (fd < 0) give_up(path);
     return fd;
+}
+
+static char *file_for(char *path, const char *name_in_folder) {
+    struct stat found;
+    char *inside;
+    if (!*name_in_folder || stat(path, &found) || !S_ISDIR(found.st_mode)) return path;
+    if (asprintf(&inside, "%s/%s", path, name_in_folder) < 0) give_up(path);
+    return inside;
 }
 
 static void copy_news(const int readers[3]) {
@@ -52,6 +60,7 @@ int main(int argc, char **argv) {
     sigset_t all, usual;
     if (argc <= PROGRAM || chdir(argv[DIRECTORY])) give_up(argv[DIRECTORY]);
     if (*argv[UMASK]) umask(atoi(argv[UMASK]));
+    for (int fd = 1; fd < 3; fd++) names[fd] = file_for(names[fd], argv[NAMES_IN_FOLDERS + fd - 1]);
     for (int fd = 0; fd < 3; fd++) {
         int is_joined = fd == 2 && !strcmp(names[1], names[2]);
         if (*names[fd]) files[fd] = is_joined ? files[1] : open_file(names[fd], fd ? atoi(argv[FLAGS]) : O_RDONLY);

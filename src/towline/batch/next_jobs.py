@@ -4,26 +4,31 @@ That job has the caller's software, and those of Towline's settings that say whe
 """
 
 import os
+import re
 import shlex
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from towline.batch.arrays import parse_array
 from towline.batch.directives import OPTIONS, directives_in, read_directives, refuse_misspelt
 from towline.batch.login_profile import after_profile
+from towline.batch.own_options import likeness_of, options_for, override, own_lines
 from towline.batch.plan import programs_for, queue_job, widest_step
 from towline.batch.request import Request, take_options
-from towline.batch.shells import command_for, interpreter_of, is_login, shell_among
+from towline.batch.shells import SCRIPT_FILE, command_for_copy, interpreter_of, is_login, shell_among
+from towline.batch.variables import names_in_folders
 from towline.protocol.base import Refusal
-from towline.protocol.jobs import JobSpec, Program
+from towline.protocol.jobs import JobSpec, Program, SuccessCheck
+from towline.protocol.own_options import Options
 from towline.protocol.queue_calls import CALLER, SubmitCall
 from towline.protocol.queue_job import Queue
 from towline.protocol.settings import Submitter
 from towline.protocol.software import RUN_PATH
 
-SCRIPT_FILE = "batch-script"  # in the run directory of such a job
+_OF_THE_ARRAY = re.compile(r"SLURM_ARRAY_\w+|PBS_ARRAY\w+|TOWLINE_MEMBER")  # a member passes these on like its own
 NEVER_STARTS = "a job that another submits starts only when that one has ended"
 
 
@@ -35,6 +40,8 @@ class Caller:
     env: Mapping[str, str]
     changed: Mapping[str, str | None]  # since the job's start. None: unset
     submitter: Submitter
+    umask: int
+    soft_limits: dict[int, int]
 
 
 def operands_of(queue: Queue, words: Sequence[str]) -> tuple[Request, list[str]]:
@@ -58,11 +65,17 @@ def next_job(queue: Queue, words: Sequence[str], text: str, caller: Caller, alia
     options, operands = operands_of(queue, words)
     name, *arguments = operands or ["wrap" if "wrap" in options.switches else "sbatch" if queue == "slurm" else "STDIN"]
     directives, own = list(directives_in(text)), caller.spec.queue
+    if own and name == f"{RUN_PATH}/{SCRIPT_FILE}":  # as in `sbatch $0`
+        name = own.command
     request = read_directives(name, directives, queue, caller.env)
+    likeness, first = likeness_of(name, directives, request), caller.spec.first_script
     _take(request, list(words))
-    lines = [each.text for each in directives if each.mark == "TOWLINE" and not each.why_unread]
-    if new := [line for line in lines if not own or line not in own.own_directives]:
+    lines = [each.text for each in own_lines(directives)]
+    known = list(first.lines) if first else own.own_directives if own else []
+    if new := [line for line in lines if line not in known]:
         raise Refusal(f"{name} has #TOWLINE {new[0]}, and a job can pass on only its own. Put it in the first script")
+    ours = options_for(first, likeness, lines, options) if first else Options()
+    override(request, ours)
     if not (interpreter := interpreter_of(text, (request.shell or caller.env.get("SHELL") or "sh") * (queue == "pbs"))):
         raise Refusal(f"{name} does not start with a line such as #!/bin/sh")
     refuse_misspelt(name, text)
@@ -73,9 +86,11 @@ def next_job(queue: Queue, words: Sequence[str], text: str, caller: Caller, alia
     new_queue = queue_job(request, members, caller.directory)
     new_queue.alias, new_queue.array_id, new_queue.script = alias, alias * bool(members), os.fsencode(text)
     new_queue.command = os.path.join(caller.directory, name)
+    new_queue.names_in_folders = names_in_folders(request, members)
+    new_queue.callers_umask, new_queue.callers_limits = caller.umask, caller.soft_limits
     if own:
         new_queue.modules_home, new_queue.own_directives = own.modules_home, own.own_directives
-    is_arrays_id = own and own.array_id == caller.id
+    is_arrays_id = own and own.array_id == caller.id  # only in a script that an earlier release has started
     follows = {CALLER if job == caller.id and not is_arrays_id else job: how for job, how in request.follows.items()}
     new_queue.follows = {CALLER: "any", **follows}
     new_queue.from_login = not request.exports_all or bool(own and own.from_login)
@@ -88,7 +103,8 @@ def next_job(queue: Queue, words: Sequence[str], text: str, caller: Caller, alia
             passed |= {k: v for k, v in after_profile(profile, login, passed, text).items() if k not in given}
     env = {name: value for name, value in {**lasting, **passed}.items() if value is not None}
     new_queue.exported, new_queue.unset = sorted(passed.keys() & env.keys()), sorted(passed.keys() - env.keys())
-    argv = [*command_for(interpreter, f"{RUN_PATH}/{SCRIPT_FILE}", new_queue.modules_home), *arguments]
+    argv = [*command_for_copy(interpreter, text, new_queue.modules_home, new_queue.command), *arguments]
+    success = SuccessCheck(text=ours.success_text or "", file=ours.success_file, step=ours.success_step or UNSET)
     script = Program(ranks=1, argv=argv, executable=argv[0], source="site")
     spec = replace(
         caller.spec,
@@ -100,12 +116,16 @@ def next_job(queue: Queue, words: Sequence[str], text: str, caller: Caller, alia
         env=env,
         time_s=request.time_s,
         cores_per_rank=1,
+        stdin=ours.stdin,
+        before=ours.before,
+        after=ours.after,
+        success=success if success.text else None,
         needs=[],
         needs_at_least=None,
         input_from=[],
         former_content_ids=[],
         **dict.fromkeys(("content_id", "needs_id"), ""),
-        **dict.fromkeys(("member", "memory_per_rank_bytes", "stdin", "before", "after", "success", "submitted_inputs")),
+        **dict.fromkeys(("member", "memory_per_rank_bytes", "submitted_inputs")),
     )
     return SubmitCall(spec=spec, members=members, is_singleton=request.is_singleton)
 
@@ -122,6 +142,7 @@ def _variables(request: Request, caller: Caller) -> tuple[dict[str, str], dict[s
     passed = dict[str, str | None]()
     if request.exports_all:
         passed = {**dict.fromkeys(unset), **{name: caller.spec.env.get(name) for name in exported}, **caller.changed}
+        passed |= {name: value for name, value in caller.env.items() if _OF_THE_ARRAY.fullmatch(name)}
     elif caller.submitter.login_env is None:
         raise Refusal(
             "the new job needs a login's variables, and none came with this one, since your profile failed or no script"

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
 
 from towline.batch.arrays import parse_array
+from towline.protocol.queue_ids import parse_id
 from towline.protocol.queue_job import EarlySignal, Ending, Queue
 from towline.protocol.sizes import MAX_RANKS
 
@@ -116,12 +117,12 @@ def add_dependencies(request: Request, text: str) -> None:
     if "?" in text:
         raise CannotTake("waits for one of several jobs, and Towline can wait only for all of them")
     request.follows, request.is_singleton = {}, False
-    for each in text.split(","):
-        kind, *jobs = f"afterany:{each}".split(":") if each.isdecimal() else each.split(":")
+    for each in text.split(",") if text else ():
+        kind, *jobs = f"afterany:{each}".split(":") if each[:1].isdecimal() else each.split(":")
         if each == "singleton":
             request.is_singleton = True
         elif (ending := endings.get(kind.removesuffix("array"))) and jobs and all(jobs):
-            request.follows |= {re.sub(r"^(\d+)(\[\])?(\..*)?$", r"\1", job): ending for job in jobs}
+            request.follows |= {job if (id := parse_id(job)).members else id.job: ending for job in jobs}
         else:
             raise CannotTake("must be singleton, or afterok, afterany or afternotok with job ids, as in afterok:7:8")
 

@@ -1,11 +1,16 @@
 """What the queue would tell a batch script as it starts: its variables, and the names of its files."""
 
+import dataclasses
 import os
 import re
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
+from towline.batch.plan import queue_job
+from towline.batch.request import Request
 from towline.protocol.base import JobId
 from towline.protocol.jobs import JobSpec
+from towline.protocol.levels import Since
+from towline.protocol.queue_calls import first_members_id
 from towline.protocol.queue_job import QueueJob
 from towline.protocol.queue_nodes import nodes_of
 from towline.protocol.queue_variables import node_variables
@@ -74,13 +79,26 @@ def _pbs(spec: JobSpec, queue: QueueJob, job: JobId, env: Mapping[str, str]) -> 
     return variables
 
 
-def known_id(spec: JobSpec, job: JobId) -> str:
-    """The id that the job's scripts see. That is the one which `sbatch` printed, if a job called that."""
+def known_id(spec: JobSpec, job: JobId, level: int) -> str:
+    """The id that the job's scripts see. That is the one which `sbatch` printed, if a job called that.
+
+    It is never that of an array, so it always means this job alone.
+    """
+    if spec.queue and spec.queue.array_id == job and level >= Since.FIRST_MEMBERS_ID:
+        return first_members_id(job)
     return spec.queue.alias if spec.queue and spec.queue.alias and spec.member is None else job
 
 
 def user_of(env: Mapping[str, str]) -> str:
     return env.get("USER") or env.get("LOGNAME") or "towline"
+
+
+def names_in_folders(request: Request, members: Sequence[int]) -> list[str]:
+    """As in `QueueJob`."""
+    if request.queue != "pbs":
+        return []
+    plain = queue_job(dataclasses.replace(request, output="", error=""), members, "")
+    return [plain.output, plain.error]
 
 
 def file_name(pattern: str, spec: JobSpec, queue: QueueJob, job: JobId, user: str) -> str:

@@ -2,10 +2,9 @@
 
 import os
 import re
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
 
 import msgspec
 
@@ -17,19 +16,21 @@ from towline.batch.directives import (
     refuse_misspelt,
     refuse_other_queues,
 )
+from towline.batch.own_options import likeness_of, override, own_lines, settled_by
 from towline.batch.plan import programs_for, queue_job, widest_step
 from towline.batch.request import Request, take_options
 from towline.batch.shells import interpreter_of, is_login
-from towline.client.job import REMOVED_SETTINGS, Job
-from towline.client.units import parse_size
+from towline.batch.variables import names_in_folders
+from towline.client.job import Job
+from towline.client.own_options import OPTION_FOR, Settings, given_elsewhere, options_by_line, options_of, settings_in
+from towline.client.placeholders import Values
 from towline.programs.batch_script import find_script
 from towline.programs.login import after_login, of_a_new_login
 from towline.programs.shell_text import read_script
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import Program
+from towline.protocol.own_options import FirstScript, Likeness
 from towline.protocol.queue_job import QueueJob
-
-_NOT_IN_A_SCRIPT = ("command", "programs", "batch", "input", "stdin_from", "given", *REMOVED_SETTINGS)
 
 
 class SbatchJob(Job, kw_only=True):
@@ -44,7 +45,21 @@ class BatchScript:
     name: str
     text: str  # empty for a binary
     request: Request | None  # None: it has no queue's directives
+    likeness: Likeness
+    lines: dict[str, Settings]  # by the text of each #TOWLINE line
+    given: Settings  # as in `FirstScript`
     members: Sequence[int] = ()
+
+    def as_first(self, job: Job, values: Values, stdin: str | None) -> FirstScript | None:
+        """None if it has no options to pass on."""
+        if not (self.lines or self.given):
+            return None
+        return FirstScript(
+            likeness=self.likeness,
+            nodes=self.request.part.nodes if self.request else None,
+            lines=options_by_line(job, self.lines, values, stdin),
+            given=options_of(self.given, values),
+        )
 
     def interpreter_of(self, text: str) -> list[str]:
         """PBS gives a script that names none to the user's shell."""
@@ -73,6 +88,7 @@ class BatchScript:
             return None
         queue = queue_job(self.request, self.members, str(directory))
         queue.modules_home, writable = modules_home, list(map(os.path.realpath, writable))
+        queue.names_in_folders = names_in_folders(self.request, self.members)
         queue.command = os.path.normpath(directory / self.name)
         queue.own_directives = [each.text for each in directives_in(self.text) if each.mark == "TOWLINE"]
         for path in (os.path.join(queue.directory, each) for each in (queue.output, queue.error) if each):
@@ -89,8 +105,9 @@ def with_own_directives(job: Job) -> Job:
     """A checked copy in which `batch` is decided, and the script's #TOWLINE lines have been read."""
     job = job.checked()
     path = job.script_path
-    directives = [each for each in directives_in(read_script(path)) if not each.why_unread] if path else []
-    own = [each for each in directives if each.mark == "TOWLINE"]
+    own = own_lines(directives_in(read_script(path))) if path else []
+    call = Request("slurm")
+    take_options(call, OPTIONS["slurm"], [*job.sbatch_options] if isinstance(job, SbatchJob) else [])
     job.batch = job.is_batch
     if job.batch and job.programs:
         [only], job.programs = job.programs, []
@@ -101,7 +118,9 @@ def with_own_directives(job: Job) -> Job:
     lines = [(each, each.words(job.commands[0].argv[0])) for each in own]
     for directive, words in [(None, job.own_options), *lines] if isinstance(job, SbatchJob) else [*lines]:
         try:
-            for name, value in _settings_in(words):
+            for name, value in settings_in(words):
+                if directive and OPTION_FOR.get(name) in settled_by(call):
+                    continue
                 if name == "env":
                     fields[name] = {**fields[name], **value, **job.env}
                 elif name not in job.given and getattr(job, name) == getattr(blank, name):
@@ -114,26 +133,6 @@ def with_own_directives(job: Job) -> Job:
     return type(job)(**fields)
 
 
-def _settings_in(options: Sequence[str]) -> Iterator[tuple[str, Any]]:
-    """They are those of `towline submit`."""
-    words = iter(options)
-    for word in words:
-        option, equals, value = word.partition("=")
-        name = "ranks" if option in ("-n", "-np") else option.removeprefix("--").replace("-", "_")
-        name = next((each for each in (name, f"{name}s") if each in Job.__struct_fields__), "")
-        if not (name and option.startswith("-")) or name in _NOT_IN_A_SCRIPT:
-            raise ValueError(f"a script cannot set {option}")
-        if not (value := value if equals else next(words, "")):
-            raise ValueError(f"{option} needs a value")
-        if name == "env":
-            variable, equals, text = value.partition("=")
-            if not equals and variable not in os.environ:
-                raise ValueError(f"the variable {variable} is not set")
-            yield name, {variable: text if equals else os.environ[variable]}
-        else:
-            yield from ((name, each) for each in (value.split(",") if name == "sites" else [value]))
-
-
 def read_batch_script(job: Job) -> tuple[Job, BatchScript | None]:
     """The job has the name, array, time and variables that its script asks for. The script gives the sizes."""
     if not (job := with_own_directives(job)).batch:
@@ -143,15 +142,19 @@ def read_batch_script(job: Job) -> tuple[Job, BatchScript | None]:
         job.command = [name := os.path.abspath(path), *job.commands[0].argv[1:]]
     directives = list(directives_in(text := read_script(path) if path else ""))
     refuse_misspelt(name, text)
+    lines: dict[str, Settings] = {each.text: dict(settings_in(each.words(name))) for each in own_lines(directives)}
+    given = given_elsewhere(job, lines)
     if not (queue := "slurm" if isinstance(job, SbatchJob) else queue_of(directives)):
         refuse_other_queues(name, directives)
-        return job, BatchScript(name, text, None)
+        return job, BatchScript(name, text, None, likeness_of(name, directives, Request("slurm")), lines, given)
     if queue == "slurm" and not text.startswith("#!"):
         raise Refusal(f"{name} does not start with a line such as #!/bin/sh")
     request = read_directives(name, directives, queue, os.environ)
+    likeness = likeness_of(name, directives, request)
     if isinstance(job, SbatchJob):
         take_options(request, OPTIONS[queue], [*job.sbatch_options])
-    _override_sizes(request, job)
+    sizes = {"ranks": job.ranks, "cores_per_rank": job.cores_per_rank, "memory_per_rank": job.memory_per_rank}
+    override(request, options_of(sizes, {}))
     exported = {each: os.environ.get(each) if value is None else value for each, value in request.exports.items()}
     job.env = {each: literal(value) for each, value in exported.items() if value is not None} | job.env
     job.name = job.name or literal(request.name)
@@ -161,18 +164,7 @@ def read_batch_script(job: Job) -> tuple[Job, BatchScript | None]:
     for field in ("output", "error") if queue == "pbs" else ():  # qsub takes a directory too
         if (file := getattr(request, field)) and os.path.isdir(os.path.join(job.input, file)):
             setattr(request, field, os.path.join(file, ""))
-    return job, BatchScript(name, text, request)
-
-
-def _override_sizes(request: Request, job: Job) -> None:
-    if (ranks := job.ranks) and len(request.components) > 1:
-        raise Refusal("the script asks for several kinds of nodes, so -n cannot give its size. Leave -n out")
-    for part in request.components:
-        if ranks:
-            part.tasks, part.most_nodes = ranks, None
-        part.cores_per_task = job.cores_per_rank or part.cores_per_task
-        if job.memory_per_rank:
-            part.set_memory("core_bytes", parse_size(job.memory_per_rank) // (part.cores_per_task or 1))
+    return job, BatchScript(name, text, request, likeness, lines, given)
 
 
 def literal(text: str) -> str:

@@ -18,6 +18,7 @@ from towline.client.deliveries import delivery_for
 from towline.client.job import Job
 from towline.client.needs import Needs
 from towline.client.placeholders import Values, columns_named_in, fill, fill_command
+from towline.client.script_copies import ScriptCopies
 from towline.client.table import read_parameters
 from towline.client.templates import MAX_TEMPLATE_BYTES, Templates
 from towline.client.units import parse_duration, parse_size
@@ -76,11 +77,12 @@ def expand(job: Job, deployment: Deployment | None = None, withheld_stdin: str =
     machine.shell.set_array(numbers)
     machine.shell.withheld_stdin = withheld_stdin
     machine.shell.given = job.env.keys()
+    copies = ScriptCopies()
     if script:
         script.members = numbers
     for number, parameters in rows.items():
         try:
-            planned.append(_member(job, number, parameters, machine, scope, templates, is_judged_here, script))
+            planned.append(_member(job, number, parameters, machine, scope, templates, is_judged_here, script, copies))
             member, values = planned[-1][0], _values(number, parameters)
             member.values, member.writes = values, tuple(fill(path, values) for path in job.writes)
             member.asked_for = [os.path.realpath(fill(path, values)) for path in job.bring]
@@ -100,6 +102,8 @@ def expand(job: Job, deployment: Deployment | None = None, withheld_stdin: str =
     for member, contents in planned:
         member.bundle, member.spec.software_id = bundles[contents], ids[contents]
         member.software, member.named_outside = software[contents], named
+        if member.spec.queue and (copy := member.spec.queue.copy):
+            member.bundle[copy.file] = copies.texts[copy.file]
     return [member for member, _ in planned]
 
 
@@ -153,6 +157,7 @@ def _member(
     templates: Templates,
     is_judged_here: bool,
     script: BatchScript | None,
+    copies: ScriptCopies,
 ) -> tuple[Member, Contents]:
     values = _values(number, parameters)
 
@@ -211,6 +216,7 @@ def _member(
         programs=programs,
         batch=bool(script),
         queue=script.queue_job(directory, writable, start.modules.home) if script and start else None,
+        first_script=script.as_first(job, values, stdin) if script else None,
         inputs=_NOT_STORED,
         bundle=_NOT_STORED,
         mpi=mpi,
@@ -248,6 +254,8 @@ def _member(
         success=SuccessCheck(text=success, file=optional(job.success_file), step=success_step) if success else None,
     )
     filled = templates.fill(directory, values)
+    if spec.queue and start:
+        spec.queue.copy = copies.take(fill_command(job.commands[0].argv, values), programs[0], start, directory, filled)
     member = Member(spec, directory, {}, named, filled, code=resolver.code)
     return member, bundle.finish()
 

@@ -9,7 +9,7 @@ from towline.protocol.api import GetJobs
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.job_names import as_ranges, name_of
 from towline.protocol.jobs import JobStatus
-from towline.protocol.queue_calls import is_alias
+from towline.protocol.queue_calls import first_members_id, is_alias
 
 NUMBERS = r"\d[\d,-]*"
 
@@ -70,7 +70,7 @@ async def find_jobs(session: Session, names: Sequence[str], *, missing_ok: bool 
     unique = dict.fromkeys(names)
     numbered = sorted(await find([name for name in unique if name.isdecimal()]), key=lambda job: int(job.id))
     found = {job.name: job for job in numbered if job.member is None and job.name.isdecimal()}  # such as 20270106
-    found |= {word: job for job in numbered for word in (job.alias, job.id)}
+    found |= {word: job for job in numbered for word in (first_members_id(job.id), job.alias, job.id)}
     for job in await find([name for name in unique if not name.isdecimal() and name != "last"]):
         found[name_of(job.name, job.member)] = found[name_of(job.alias, job.member)] = job
     for job in await find(["last"] if "last" in unique else []):

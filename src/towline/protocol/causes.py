@@ -47,6 +47,7 @@ class Failure(Cause, frozen=True):
     is_final: bool = False  # a retry would end in the same way
     node: Node | None = None  # None: the job as a whole has failed
     process: int | None = None  # the id of the one whose end it was, if any
+    is_refusal: bool = False  # it did something that Towline cannot run rightly, as its next leg would too
 
 
 class CutProblem(Cause, frozen=True):

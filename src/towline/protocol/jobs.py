@@ -7,6 +7,7 @@ from typing import Literal
 import msgspec
 
 from towline.protocol.base import Digest, Endpoint, JobId, Record
+from towline.protocol.own_options import FirstScript
 from towline.protocol.progress import LastOutput, TimeSpent
 from towline.protocol.queue_job import QueueJob
 from towline.protocol.stops import StopCause
@@ -146,6 +147,7 @@ class JobSpec(Record):
     mpi_version: str = ""  # of the standard, as that MPI states it. Empty: as the job's own MPI does
     neighbour_order: str = ""  # see `MpiChoice.neighbour_order`
     former_content_ids: list[str] = []  # in a repeat: the `content_id` as older clients made it, which counted more
+    first_script: FirstScript | None = None  # of a batch script's chain, for the jobs that it submits
 
     def __post_init__(self) -> None:
         if self.restart_marker:  # see `pilot/files/cuts/last_set.py`

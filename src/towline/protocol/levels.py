@@ -77,3 +77,4 @@ class Since:
     ADDRESSES_BY_NODE = 5  # the file `addresses` has an entry for each node, not for each rank
 
     # Level 6 is this release's.
+    FIRST_MEMBERS_ID = 6  # an array's first member knows itself by another id than the array's

@@ -303,6 +303,7 @@ class Terminated(Message):
     incarnation: Incarnation
     root: Digest | None
     sites: list[str]
+    calls: list[bytes] = []  # as in `ScriptState`
 
 
 class EventsTaken(Message):

@@ -2,11 +2,12 @@
 
 A call of `sbatch` or `qsub` only adds to this record. The report of each cut, and that of the output, lists all calls
 so far. The commit in which one of those counts makes the jobs of the calls that are new. So each call submits once,
-and a call that is rolled back submits nothing.
+and a call that is rolled back submits nothing. A `scancel` of such a job is an entry of the same list.
 """
 
 import zlib
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import msgspec
 
@@ -25,6 +26,17 @@ class SubmitCall(Record):
     members: list[int] = []
     is_singleton: bool = False
 
+    @property
+    def alias(self) -> str:
+        return self.spec.queue.alias if self.spec.queue else ""
+
+
+class Withdrawal(NamedTuple):
+    """The script has cancelled jobs that it had submitted. They wait for its end, so they cannot have started."""
+
+    call: int  # the index of the call that submitted them
+    members: list[int]  # empty: all
+
 
 class ScriptState(Record, omit_defaults=True):
     id: str  # the job's, as its script knows it
@@ -36,9 +48,23 @@ class ScriptState(Record, omit_defaults=True):
     polls: int = 0  # how often it has asked about the jobs that it submitted, since the last call
 
 
+_DECODER = msgspec.msgpack.Decoder[SubmitCall | Withdrawal](SubmitCall | Withdrawal)
+
+
 def alias_of(job: str, call: int) -> str:
     """Job 7's first call prints 1000007001. It is a number, as scripts expect, and far above any id."""
     return str(_FIRST_ALIAS + 1000 * int(job) + call + 1)
+
+
+def first_members_id(job: str) -> str:
+    """An array has the id of its first member, such as 7. So that member's script knows itself as 1000007000."""
+    return alias_of(job, -1)
+
+
+def first_member_behind(word: str) -> str:
+    """The job for which `first_members_id` gives this word. Empty if there is none."""
+    job, call = divmod(int(word) - _FIRST_ALIAS, 1000) if is_alias(word) else (0, 0)
+    return str(job) if job > 0 and call == 0 else ""
 
 
 def caller_of(alias: str) -> str:
@@ -49,14 +75,26 @@ def is_alias(word: str) -> bool:
     return word.isdecimal() and len(word) == len(str(_FIRST_ALIAS))
 
 
-def pack(call: SubmitCall, earlier: Sequence[bytes]) -> bytes:
+def pack(call: SubmitCall | Withdrawal, earlier: Sequence[bytes]) -> bytes:
     """A script's calls are much alike, so each is compressed against the first."""
     packer = zlib.compressobj(zdict=_bytes_of(earlier, 0) if earlier else b"")
     return packer.compress(msgspec.msgpack.encode(call)) + packer.flush()
 
 
-def unpack(calls: Sequence[bytes], index: int) -> SubmitCall:
-    return msgspec.msgpack.decode(_bytes_of(calls, index), type=SubmitCall)
+def unpack(calls: Sequence[bytes], index: int) -> SubmitCall | Withdrawal:
+    return _DECODER.decode(_bytes_of(calls, index))
+
+
+def submissions_in(calls: Sequence[bytes]) -> tuple[dict[int, SubmitCall], set[int]]:
+    """The calls that submit, by their indices; and the indices of those whose jobs have all been withdrawn."""
+    submitted, left = dict[int, SubmitCall](), dict[int, set[int]]()
+    for index in range(len(calls)):
+        if isinstance(entry := unpack(calls, index), SubmitCall):
+            submitted[index] = entry
+        else:
+            members = left.get(entry.call, set(submitted[entry.call].members))
+            left[entry.call] = members.difference(entry.members or members)
+    return submitted, {index for index, members in left.items() if not members}
 
 
 def _bytes_of(calls: Sequence[bytes], index: int) -> bytes:

@@ -25,15 +25,30 @@ class Received(Record, omit_defaults=True):
     unknown: list[tuple[int, int]] = []  # the receipts cannot tell, since they are lost or of an earlier release
 
 
+class ScriptCopy(Record):
+    """The script as it was at its submission. As under a queue, that is what runs, whatever becomes of the file."""
+
+    number: int  # among the texts of its submission
+    command: list[str]  # runs it, in the place of the first words of the program's `argv`
+    replaced_words: int
+
+    @property
+    def file(self) -> str:
+        """In the job's bundle."""
+        return f"scripts/{self.number}"
+
+
 class QueueJob(Record, omit_defaults=True):
     queue: Queue
     command: str = ""  # the script's path, as `scontrol show job` gives it
+    copy: ScriptCopy | None = None  # if a user has submitted it. Otherwise see `script`
     own_directives: list[str] = []  # the text of each #TOWLINE line
     variables: dict[str, str] = {}  # those of the queue that the directives settle
     # The script's files, with Slurm's patterns such as %j. `error` may equal `output`. Empty: there is no such file.
     output: str = ""
     error: str = ""
     input: str = ""
+    names_in_folders: list[str] = []  # under PBS: those of `output` and `error`, for when their paths are folders
     appends: bool = False
     directory: str = ""  # in which the script starts
     umask: int | None = None
@@ -53,4 +68,6 @@ class QueueJob(Record, omit_defaults=True):
     alias: str = ""  # the id that the call printed, before the job existed
     script: bytes = b""  # as it was at the call
     from_login: bool = False  # it has `Submitter.login_env` in the place of the bundle's variables
+    callers_umask: int | None = None
+    callers_limits: dict[int, int] = {}  # the soft ones. These two take the place of the bundle's
     unset: list[str] = []  # variables of the bundle that the caller lacked

@@ -88,6 +88,18 @@ class Cancelled(Cause, frozen=True):
     user: str
 
 
+class Withdrawn(Cause, frozen=True):
+    """A chain often ends in this way, so it is no failure of the chain."""
+
+    words = "cancelled by the script of job {job}, which had submitted it"
+    job: JobId
+
+
+class ChainEnded(Cause, frozen=True):
+    words = "its chain has ended, since Towline could not carry on job {job}, which submitted it"
+    job: JobId
+
+
 class TimeUp(Cause, frozen=True):
     words = "it has run for its --max-time of {limit_s:g} s"
     limit_s: float
@@ -187,6 +199,8 @@ StopCause = (
     | WholeCutStranded
     | Failure
     | Cancelled
+    | Withdrawn
+    | ChainEnded
     | TimeUp
     | CannotCheckpoint
     | NeverFits

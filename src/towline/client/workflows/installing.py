@@ -1,5 +1,6 @@
 """Writes the stand-ins to a directory that the user chooses. Installing Towline itself shadows no command."""
 
+import os
 import shlex
 import sys
 from collections.abc import Sequence
@@ -16,7 +17,7 @@ from towline.protocol.queue_commands import REAL_QUEUE_VARIABLE
 CYLC_RUNNER = "towline_runner"
 _MARK = "written by `towline stand-ins`"
 _COMMAND = """\
-#!/bin/sh
+#!{shell}
 # Towline's stand-in for Slurm's {name}, {mark}.
 if [ -n "${variable}" ]; then  # the caller is a site's agent or a pilot, and needs the centre's own command
     set -f
@@ -39,6 +40,8 @@ def write_stand_ins(directory: Path, home: Home, own_options: Sequence[str] = ()
     with_own_directives(SbatchJob(command=sys.executable, batch=True, own_options=[*own_options]))
     quoted = {"home": str(home.path.absolute()), "python": sys.executable, "options": shlex.join(own_options)}
     quoted = {name: shlex.quote(text) for name, text in quoted.items()}
+    # Dash drops exported functions, and each variable whose name is no identifier. With -p, bash passes them on unread.
+    quoted["shell"] = "/bin/bash -p" if os.access("/bin/bash", os.X_OK) else "/bin/sh"
     files = {name: _COMMAND.format(name=name, mark=_MARK, variable=REAL_QUEUE_VARIABLE, **quoted) for name in COMMANDS}
     files[f"{CYLC_RUNNER}.py"] = (resources.files(__package__) / "cylc_runner.py").read_text()
     for path in (directory / name for name in files):

@@ -7,19 +7,15 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from msgspec.structs import replace
-
 from towline.batch import slurm
 from towline.batch.directives import directives_in, read_directives, refuse_misspelt
-from towline.batch.next_jobs import SCRIPT_FILE, wrapped
+from towline.batch.next_jobs import wrapped
 from towline.batch.request import Request, take_options
-from towline.batch.shells import command_for, interpreter_of
 from towline.client.batch_jobs import SbatchJob, literal
 from towline.client.members import Member, expand
 from towline.client.workflows.tools import Needs, needs_of
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import Deployment
-from towline.protocol.software import RUN_PATH
 
 _MOST_SCRIPT_BYTES = 4 << 20  # as Slurm's max_script_size
 _STDIN = "/dev/stdin"
@@ -71,11 +67,6 @@ def read_call(words: Sequence[str], own_options: Sequence[str], deployment: Depl
         for spec in (member.spec for member in members):
             assert spec.queue
             spec.queue.variables["SLURM_SUBMIT_DIR"] = os.getcwd()
-            if deployment.is_one_machine and not script.is_relative_to(needs.directory):
-                # The job would read it where it lies, and a tool may remove its script once sbatch has returned.
-                command = command_for(interpreter_of(text), f"{RUN_PATH}/{SCRIPT_FILE}", spec.queue.modules_home)
-                argv, spec.queue.script = [*command, *needs.arguments, *arguments], os.fsencode(text)
-                spec.programs = [replace(each, argv=argv, executable=argv[0], source="site") for each in spec.programs]
         yield Submitted(members, needs)
 
 

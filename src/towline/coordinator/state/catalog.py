@@ -8,6 +8,7 @@ import msgspec
 from towline.protocol.base import JobId
 from towline.protocol.job_names import name_of
 from towline.protocol.jobs import JobSpec
+from towline.protocol.queue_calls import first_member_behind
 
 _BLOCK = 1024
 
@@ -112,6 +113,8 @@ class Catalog:
         """
         newest: dict[str, int] = {}
         for name in dict.fromkeys(name for word in words for name in (word, word.rsplit(":", 1)[0])):
+            if (first := number_of(first_member_behind(name))) in self._with(user, "array_id", str(first)):
+                newest[name] = first
             for field in ("name", "alias"):
                 members = self._with(user, field, name)
                 numbers = sorted(members)

@@ -94,11 +94,13 @@ def _comparable(spec: JobSpec) -> JobSpec:
     spec = replace(spec, inputs=spec.submitted_inputs or spec.inputs, submitted_inputs=None, bundle=None)
     # These follow from the software, and older clients do not send them.
     spec.built_with = spec.mpi_version = spec.neighbour_order = ""
-    spec.former_content_ids = []
+    spec.former_content_ids, spec.first_script = [], None
     spec.datasets = [replace(each, root="") for each in spec.datasets]
     if spec.queue:
         follows = {} if spec.needs_id else spec.queue.follows
-        spec.queue = replace(spec.queue, array_id="", follows=follows, received=[], beside=None)
+        spec.queue = replace(
+            spec.queue, array_id="", follows=follows, received=[], beside=None, copy=None, names_in_folders=[]
+        )
     if spec.content_id:
         spec.software_id = ""
     if spec.needs_id:

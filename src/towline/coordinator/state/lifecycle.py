@@ -230,7 +230,7 @@ class Lifecycle:
             case orders.Exited():
                 self.outcomes.exited(job, report)
             case orders.Terminated():
-                context.apply(job, events.Terminated(report.root, report.sites))
+                context.apply(job, events.Terminated(report.root, report.sites, report.calls))
             case orders.Reached():
                 self.user_events.catching_up.note(job, report)
             case orders.EventsTaken():

@@ -40,7 +40,9 @@ class Outcomes:
         if report.root:
             cut = report.cut if isinstance(report, CutStored) else None
             has_succeeded = isinstance(report, Exited) and report.cause is None
-            self._context.apply(job, events.LateFilesStored(report.root, report.sites, cut, has_succeeded))
+            self._context.apply(
+                job, events.LateFilesStored(report.root, report.sites, cut, has_succeeded, report.calls)
+            )
 
     def commit(self, job: Job) -> None:
         """A failure is left alone until the ranks are gone, since it has not been judged before."""

@@ -1,20 +1,28 @@
 """Makes the jobs that a job has submitted with `sbatch` or `qsub`. `protocol/queue_calls.py` has the rules."""
 
-from collections import defaultdict
 from collections.abc import Sequence
 
 from msgspec.structs import replace
 
 from towline.coordinator.state.context import Context, Transition
-from towline.coordinator.state.job_states import HAS_EXIT
+from towline.coordinator.state.job_states import HAS_EXIT, Ended
 from towline.coordinator.state.machine import events
 from towline.coordinator.state.records import Job
 from towline.coordinator.state.submissions import Submissions
 from towline.protocol import stops
 from towline.protocol.base import JobId, Refusal
+from towline.protocol.causes import Failure
 from towline.protocol.job_names import as_ranges
-from towline.protocol.queue_calls import CALLER, SubmitCall, is_alias, unpack
-from towline.protocol.queue_job import Ending
+from towline.protocol.queue_calls import CALLER, SubmitCall, Withdrawal, first_member_behind, is_alias, unpack
+from towline.protocol.queue_ids import QueueId, parse_id
+from towline.protocol.queue_job import Ending, QueueJob
+
+_WOULD_RECUR = stops.CannotCheckpoint | stops.NeverFits | stops.RepeatedFault | stops.StepTooLong
+
+
+def _ends_its_chain(cause: stops.StopCause | None) -> bool:
+    """No script counts on such a failure. Its next leg would meet the same one, and so on for ever."""
+    return cause.is_refusal if isinstance(cause, Failure) else isinstance(cause, _WOULD_RECUR)
 
 
 class QueueCalls:
@@ -28,11 +36,28 @@ class QueueCalls:
             self._take(job, next(each.calls for each in transition.candidates if each.cut == event.cut))
         elif isinstance(event, events.ExitCounted) and isinstance(before, HAS_EXIT) and before.exit:
             self._take(job, before.exit.calls)
+        if isinstance(job.state, Ended) and _ends_its_chain(job.state.cause):
+            for made in (each for index in range(job.calls_taken) for each in self._waiting_of(job, index)):
+                self._context.apply(made, events.CannotRun(stops.ChainEnded(job.id)))
 
     def _take(self, job: Job, calls: Sequence[bytes]) -> None:
         for index in range(job.calls_taken, len(calls)):
-            self._submit(job, index, unpack(calls, index))
+            if isinstance(call := unpack(calls, index), SubmitCall):
+                self._submit(job, index, call)
+            else:
+                self._withdraw(job, call)
             self._context.apply(job, events.CallTaken())
+
+    def _waiting_of(self, job: Job, index: int) -> list[Job]:
+        """The jobs of that call which have not ended."""
+        made = map(self._context.tables.jobs.get, self._submissions.made_by(job, index))
+        return [each for each in made if each and not each.outcome]
+
+    def _withdraw(self, job: Job, withdrawal: Withdrawal) -> None:
+        members = set(withdrawal.members)
+        for made in self._waiting_of(job, withdrawal.call):
+            if not members or self._context.tables.specs[made.id].member in members:
+                self._context.apply(made, events.TerminationWanted("cancelled", stops.Withdrawn(job.id)))
 
     def _submit(self, job: Job, index: int, call: SubmitCall) -> None:
         """A job that can never run is made all the same, and fails, so that its user sees why the chain has ended."""
@@ -48,7 +73,7 @@ class QueueCalls:
             self._submissions.check(job.user, specs)
         except Refusal as refusal:
             problem = str(refusal)
-        made = self._submissions.add_for(job, f"call {index + 1} of job {job.id}", specs)
+        made = self._submissions.add_for(job, index, specs)
         context.narrate(job, "called", f"its script has submitted job {as_ranges(made)}, as {queue.alias}")
         for name in made if problem else ():
             context.apply(context.tables.jobs[name], events.CannotRun(stops.InputsRefused(problem)))
@@ -56,24 +81,41 @@ class QueueCalls:
     def _followed(self, job: Job, call: SubmitCall) -> tuple[dict[JobId, Ending], list[str]]:
         """Also returns the words that name no job."""
         tables, asked = self._context.tables, call.spec.queue.follows if call.spec.queue else {}
-        named = {word: tables.catalog.by_queue_id(job.user, word) for word in asked}
-        follows, unknown = {job.id: asked[CALLER]}, asked.keys() - {CALLER}
-        if not unknown and not call.is_singleton:
+        follows, ids = {job.id: asked[CALLER]}, {word: parse_id(word) for word in asked if word != CALLER}
+        if not ids and not call.is_singleton:
             return follows, []
         # The catalog lacks the jobs that users have not been shown yet, such as those of the script's last call.
-        archived = [name for names in named.values() for name in names if name in tables.archive]
-        line, meant = tables.specs[job.id].branchings, defaultdict[str, list[JobId]](list)
-        for other in [*(tables.jobs[name] for name in sorted(archived, key=int)), *tables.jobs.values()]:
+        found: dict[str, list[Job]] = {first_member_behind(each.job) or each.job: [] for each in ids.values()}
+        listed = {name for word in found for name in tables.catalog.by_queue_id(job.user, word)}
+        archived = sorted((name for name in listed if name in tables.archive), key=int)
+        line = tables.specs[job.id].branchings
+        for other in [*(tables.jobs[name] for name in archived), *tables.jobs.values()]:
             if other.user != job.user:
                 continue
             spec = tables.specs[other.id]
             if call.is_singleton and (spec.name, spec.branchings) == (call.spec.name, line) and not other.outcome:
                 follows.setdefault(other.id, "any")
-            for word in asked.keys() & {other.id, *((spec.queue.alias, spec.queue.array_id) if spec.queue else ())}:
-                if spec.branchings == line[: len(spec.branchings)] or not is_alias(word):
-                    meant[word].append(other.id)
-        for word, names in meant.items():  # each branch has a job of its own for an alias that its parent was given
-            depth = max(len(tables.specs[name].branchings) for name in names)
-            follows |= {name: asked[word] for name in names if len(tables.specs[name].branchings) == depth}
-            unknown.discard(word)
+            for word in found.keys() & {other.id, *((spec.queue.alias, spec.queue.array_id) if spec.queue else ())}:
+                found[word].append(other)
+        unknown = []
+        for word, id in ids.items():
+            meant = self._meant(job, id, found[first_member_behind(id.job) or id.job])
+            follows |= dict.fromkeys(meant, asked[word])
+            unknown += [] if meant else [word]
         return {name: follows[name] for name in [job.id, *sorted(follows, key=int)]}, sorted(unknown)
+
+    def _meant(self, caller: Job, id: QueueId, candidates: Sequence[Job]) -> list[JobId]:
+        """Reruns and branches repeat an alias or a member. Of those, it means the one nearest to the caller.
+
+        That is the job of the caller's own call, or else the newest one on the caller's branch.
+        """
+        specs, best = self._context.tables.specs, dict[int | None, tuple[bool, int, int]]()
+        line = specs[caller.id].branchings
+        for other in candidates:
+            spec = specs[other.id]
+            queue, depth = spec.queue or QueueJob(queue="slurm"), len(spec.branchings)
+            is_in_line = spec.branchings == line[:depth] or not is_alias(id.job)
+            if is_in_line and id.names(other.id, queue.array_id, spec.member, queue.alias):
+                nearness = queue.submitter == caller.id, depth, int(other.id)
+                best[spec.member] = max(nearness, best.get(spec.member, nearness))
+        return [str(number) for _, _, number in best.values()]

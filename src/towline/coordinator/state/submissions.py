@@ -293,9 +293,13 @@ class Submissions:
         self._retention.close_upload(name)
         return jobs
 
-    def add_for(self, caller: Job, key: str, specs: list[JobSpec]) -> list[JobId]:
+    def made_by(self, caller: Job, call: int) -> list[JobId]:
+        return self.known(caller.user, _key_of_call(caller, call)) or []
+
+    def add_for(self, caller: Job, call: int, specs: list[JobSpec]) -> list[JobId]:
         """For jobs that name only the caller's roots, which are durable already."""
-        context, tables, name = self._context, self._context.tables, submission_name(caller.user, f"({key})")
+        context, tables = self._context, self._context.tables
+        name = submission_name(caller.user, _key_of_call(caller, call))
         jobs = [str(tables.meta.next_job + index) for index in range(len(specs))]
         tables.meta.next_job += len(jobs)
         tables.submissions.put(name, Submission(jobs=jobs, level=LEVEL, asked_in=tables.meta.revision))
@@ -314,6 +318,10 @@ class Submissions:
         if isinstance(answer, Refusal) and answer.code in ("storage", "lost"):
             self._retention.give_up_upload(name, str(answer))
         self._context.instruct(AnswerSubmission(pending.ticket, answer))
+
+
+def _key_of_call(caller: Job, call: int) -> str:
+    return f"(call {call + 1} of job {caller.id})"
 
 
 def _inherited_roots(starts: Sequence[Start], puts: Sequence[list[UserEvent]]) -> Iterator[Digest]:

@@ -159,6 +159,8 @@ class Processes:
         self._writable = tuple(os.fsencode(os.path.realpath(path)).rstrip(b"/") + b"/" for path in writable if path)
         self._stable = StablePaths(context.run_dir, roots)
         self._settings = read_settings(roots.get("bundle"))
+        if (queue := context.launch.spec.queue) and queue.callers_umask is not None:
+            self._settings = ProcessSettings(0, {}, queue.callers_umask, queue.callers_limits)
         self._software = JobSoftware(context, roots, lazy_files, self._stable.of_path)
         cache_dir = context.data_dir if context.fence.is_up else context.cache_dir  # the latter serves all users
         self._copies = Copies(context.reader, cache_dir, context.fence)

@@ -177,8 +177,9 @@ class Lead:
             with contextlib.suppress(TimeoutError, Refusal):
                 self._report_network(await asyncio.wait_for(self._gang.ask_all(gang.Measure(), gang.Usage), 0.5))
         root, sites = (stored.root, stored.sites) if stored else (None, [])
+        calls = self._gang.own.desk.state.calls
         if terminated:  # a failure since the order may have been caused by the kill
-            return self._report(Terminated(incarnation=self._incarnation, root=root, sites=sites))
+            return self._report(Terminated(incarnation=self._incarnation, root=root, sites=sites, calls=calls))
         self._report(
             Exited(
                 incarnation=self._incarnation,
@@ -186,7 +187,7 @@ class Lead:
                 sites=sites,
                 cause=self._failure,
                 killed="" if self._failure else listed(self._gang.own.killed),
-                calls=self._gang.own.desk.state.calls,
+                calls=calls,
             )
         )
 
@@ -324,7 +325,7 @@ class Lead:
         self._fail(await watch_progress(self._gang, lambda: self._stall() or self._deliveries.must_wait, self._report))
 
     async def _serve_cuts(self) -> None:
-        self._fail(Failure(text=await self._checkpoints.serve_orders()))
+        self._fail(Failure(text=await self._checkpoints.serve_orders(), is_refusal=True))
 
     async def _store_output(self) -> Stored | None:
         """Waits for as long as every store is away or full. The nodes have the only copy, even if the job failed."""
@@ -339,7 +340,7 @@ class Lead:
             except CannotCut as error:
                 log.warning("the output is not stored yet: %s", error, extra=self._gang.own.facts)
                 if error.lasting:
-                    self._fail(Failure(text=str(error)))
+                    self._fail(Failure(text=str(error), is_refusal=True))
                     return None
                 lacks_room.append(error.no_room)
                 problem, has_tried_all = self._cutter.problem(error), len(lacks_room) > len(sites)

@@ -6,7 +6,7 @@ import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
-from towline.batch.variables import known_id, script_variables
+from towline.batch.variables import script_variables
 from towline.pilot.contracts import RankSetup
 from towline.pilot.fabric.other_mpis import adapted, open_mpis_ranks
 from towline.pilot.software.bundles import read_settings, read_software, read_submitter
@@ -32,6 +32,7 @@ _FOR_SITE_SOFTWARE = ("LANG", "PYTHONPATH")
 # OpenMP's own fallback for OMP_NUM_THREADS, which native/image/account.c extends to libraries that do not know it. It
 # holds for the programs that a batch script runs itself, while the script finds OMP_NUM_THREADS unset, as under Slurm.
 SCRIPTS_THREADS = "OMP_NUM_THREADS_ALL"
+IN_SCRATCH = ("TMPDIR", "NUMBA_CACHE_DIR")  # they name the job's own scratch folder, unless a script has moved them
 
 
 def _search_path(*entries: Path | str | None) -> str:
@@ -53,7 +54,7 @@ def build_environment(
     rank: int | None = None,
     job: JobId = "",
 ) -> dict[str, str]:
-    """`rank` is the one whose cores it shares. A `before` or `after` step has none."""
+    """`rank` is the one whose cores it shares. A `before` or `after` step has none. `job` is its `known_id`."""
     software, settings = read_software(bundle), read_settings(bundle)
     setups = [adapted(setup, spec.mpi) for setup in setups]
     own_system = bool(software and software.loaders)
@@ -102,6 +103,8 @@ def build_environment(
     )
     for setup in setups:
         env |= setup.env
+    if spec.queue and spec.queue.submitter:
+        env |= {name: spec.env[name] for name in IN_SCRATCH if name in spec.queue.exported}
     if bundle and read_submitter(bundle).lacks_mpi and rank is not None:
         env = open_mpis_ranks(env) | env
     env |= {name: value for name, value in (("LD_PRELOAD", preloads), ("LD_LIBRARY_PATH", libraries)) if value}
@@ -121,7 +124,7 @@ def _with_queue_variables(
     facts = one_rank_a_node(int(env.get("PMI_RANK") or 0), ranks, cores, spec.name, spec.input_path, spec.member, array)
     ours = {os.fsdecode(name): os.fsdecode(value) for name, value in submitter.queue_signs.items()}
     if spec.queue:
-        facts, ours = Facts(), script_variables(spec, spec.queue, known_id(spec, job), env, submitter.host, time.time())
+        facts, ours = Facts(), script_variables(spec, spec.queue, job, env, submitter.host, time.time())
     elif spec.batch:
         nodes = nodes_of(spec)
         facts.nodes, facts.ranks_per_node = len(nodes), len(nodes[0].slots)

@@ -112,7 +112,7 @@ class NodeIncarnation:
             page=makers.page(run_dir, launch.level),
             peers=line,
             reader=self._reader,
-            fail=lambda text: self._fail(Failure(text=text)),
+            fail=lambda text: self._fail(Failure(text=text, is_refusal=True)),
             break_off=self._break_here,
             software_reader=self._source,
             avoid_site=lambda reason: self.break_off(reason, FileLacking),

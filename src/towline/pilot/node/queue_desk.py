@@ -16,19 +16,32 @@ from collections.abc import Callable, Mapping, Sequence
 import msgspec
 
 from towline.batch.dates import DATE_FIELDS, LOCAL_TIME_FORMAT, date_text, read_local_time
-from towline.batch.next_jobs import NEVER_STARTS, SCRIPT_FILE, Caller, next_job, operands_of, wrapped
+from towline.batch.next_jobs import NEVER_STARTS, Caller, next_job, operands_of, wrapped
 from towline.batch.reports import REPORTS, read_options, row_of
 from towline.batch.request import CannotTake
 from towline.batch.slurm import signal_number
 from towline.batch.variables import known_id, user_of
+from towline.host.native import NATIVE_DIR
 from towline.host.tasks import Tasks
 from towline.net.sockets import short_path
 from towline.pilot.contracts import NodeContext
 from towline.pilot.fabric.other_mpis import NEEDED_VARIABLES
+from towline.pilot.image.limits import read_limits
+from towline.pilot.node.environment import IN_SCRATCH
 from towline.pilot.process import procfs
 from towline.protocol.base import Refusal
-from towline.protocol.queue_calls import MOST_CALLS, MOST_CALLS_BYTES, ScriptState, alias_of, pack, unpack
+from towline.protocol.queue_calls import (
+    MOST_CALLS,
+    MOST_CALLS_BYTES,
+    ScriptState,
+    SubmitCall,
+    Withdrawal,
+    alias_of,
+    pack,
+    submissions_in,
+)
 from towline.protocol.queue_commands import BROADCAST, SUBMITTERS
+from towline.protocol.queue_ids import QueueId, parse_id
 from towline.protocol.queue_job import EarlySignal
 from towline.protocol.settings import Submitter
 from towline.protocol.sizes import check_size
@@ -46,17 +59,19 @@ _READ_TIMES = (
     f' exec "$0" {_WITH_TIMES} "$t" "$@"'
 )
 _MOST_POLLS = 5
-# Towline or the shell gives each job these anew.
-_NOT_PASSED_ON = re.compile(
-    r"TOWLINE_\w+|LD_PRELOAD|GLIBC_TUNABLES|OPENSSL_ia32cap|GCONV_PATH|LOCPATH|TMPDIR|NUMBA_CACHE_DIR|(OLD)?PWD|SHLVL|_"
-    r"|NCPUS|HOST|HOSTNAME|(?!BASH_FUNC_).*\W.*"
+_CANCELLED = {"JobState": "CANCELLED", "StateCompact": "CA"}
+_ONLY_ITS_OWN = (
+    "a job can signal only itself, and cancel only the jobs that it has submitted, by their ids. For a step, send its"
+    " launcher a signal with `kill`"
 )
+# Towline or the shell gives each job these anew.
+_NOT_PASSED_ON = re.compile(r"TOWLINE_\w+|GLIBC_TUNABLES|OPENSSL_ia32cap|(OLD)?PWD|SHLVL|_|HOSTNAME|")
 
 
 class QueueDesk:
     def __init__(self, context: NodeContext) -> None:
         self._context, self._spec = context, context.launch.spec
-        self.state = ScriptState(id=known_id(self._spec, context.launch.incarnation.job))
+        self.state = ScriptState(id=known_id(self._spec, context.launch.incarnation.job, context.launch.level))
         self._submitter = Submitter()
 
     def open(
@@ -64,8 +79,6 @@ class QueueDesk:
     ) -> None:
         """`first_variables` takes a pid. It gives those that its script began with, or None if it is a rank's."""
         self._submitter = submitter
-        if self._spec.queue and self._spec.queue.script:
-            (self._context.run_dir / SCRIPT_FILE).write_bytes(self._spec.queue.script)
         listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
         with short_path(self._context.run_dir / "queue.sock") as path:
             listener.bind(path)
@@ -93,7 +106,14 @@ class QueueDesk:
             first = first_variables(pid)
             try:
                 described = Caller(
-                    self._spec, self.state.id, directory, env, _changes(first or env, env), self._submitter
+                    self._spec,
+                    self.state.id,
+                    directory,
+                    env,
+                    _changes(first or env, env),
+                    self._submitter,
+                    int(procfs.table(pid, "status")[b"Umask"], 8),
+                    read_limits(pid)[0],
                 )
                 command = self._answer(argv[0], argv[1:], described, is_rank=first is None)
                 if len(answer := os.fsencode("\0".join([*command, ""]))) > _ANSWER_BYTES:
@@ -120,8 +140,11 @@ class QueueDesk:
         times, words = (words[1], words[2:]) if words[:1] == [_WITH_TIMES] and words[1:] else (None, words)
         state, user = self.state, user_of(env)
         rows = [row_of(self._spec, state.id, user, state.ran_s, time.time())]
-        submitted = (unpack(state.calls, index).spec for index in range(len(state.calls)))
-        rows += [row_of(spec, spec.queue.alias, user, None, 0.0) for spec in submitted if spec.queue]
+        submitted, withdrawn = submissions_in(state.calls)
+        for index, call in submitted.items():
+            rows.append(row_of(call.spec, call.alias, user, None, 0.0) | (_CANCELLED if index in withdrawn else {}))
+        if name == "squeue":  # which leaves out ended jobs, unless a later option asks for them
+            words = ["--states=PENDING,RUNNING", *words]
         instants = {field: rows[0][field] for field in DATE_FIELDS if rows[0][field].isdecimal()}
         if times is not None:
             rows[0] |= _dates(list(instants), times, env)
@@ -140,8 +163,8 @@ class QueueDesk:
         text, words = (words[1], words[2:]) if words[:1] == [_WITH_SCRIPT] and words[1:] else (None, words)
         options, operands = operands_of(queue, words)
         if text is None and (text := wrapped(options, operands, words)) is None:
-            has_functions = any(each.startswith("BASH_FUNC_") for each in caller.env)
-            shell = ["/bin/bash", "-p"] if has_functions else ["/bin/sh"]  # dash drops them, and -p leaves them unread
+            has_odd_names = not all(map(str.isidentifier, caller.env))  # as exported functions have
+            shell = ["/bin/bash", "-p"] if has_odd_names else ["/bin/sh"]  # dash drops them, and -p leaves them unread
             return [*shell, "-c", _READ_SCRIPT, f"{RUN_PATH}/launchers/{name}", *(operands or "-")[:1], *words]
         if len(os.fsencode(text)) > _SCRIPT_BYTES:
             raise Refusal(f"a job can submit a script of at most {_SCRIPT_BYTES:,} bytes. Let a short one call it")
@@ -149,17 +172,43 @@ class QueueDesk:
         call, size_bytes = next_job(queue, words, text, caller, alias), state.submitted_bytes
         for _ in range(len(call.members) or 1):
             size_bytes = check_size(call.spec, size_bytes)
-        calls = [*state.calls, pack(call, state.calls)]
-        if len(calls) > MOST_CALLS or sum(map(len, calls)) > MOST_CALLS_BYTES:
-            raise Refusal(f"the job has submitted as much as one may, in {len(state.calls)} calls. Submit an array")
-        state.calls, state.submitted_bytes, state.polls = calls, size_bytes, 0
+        self._record(call)
+        state.submitted_bytes = size_bytes
         is_bare = queue == "pbs" or "parsable" in options.switches
         return _printing("" if "quiet" in options.switches else f"{'Submitted batch job ' * (not is_bare)}{alias}\n")
 
+    def _record(self, call: SubmitCall | Withdrawal) -> None:
+        state = self.state
+        calls = [*state.calls, pack(call, state.calls)]
+        if len(calls) > MOST_CALLS or sum(map(len, calls)) > MOST_CALLS_BYTES:
+            raise Refusal(f"the job has submitted as much as one may, in {len(state.calls)} calls. Submit an array")
+        state.calls, state.polls = calls, 0
+
+    def _withdraw(self, ids: Sequence[QueueId]) -> None:
+        submitted, withdrawn = submissions_in(self.state.calls)
+        indices = {call.alias: index for index, call in submitted.items()}
+        if not all(each.job in indices and not each.step for each in ids):
+            raise Refusal(_ONLY_ITS_OWN)
+        for each in ids:
+            index = indices[each.job]
+            members = list(filter(each.has, submitted[index].members)) if each.members else []
+            if index not in withdrawn and (members or not each.members):
+                self._record(Withdrawal(index, members))
+
+    def _is_own(self, id: QueueId) -> bool:
+        """Whether it names this job, and no other."""
+        queue, member = self._spec.queue, self._spec.member
+        as_member = queue and member is not None and QueueId(queue.array_id, (range(member, member + 1),))
+        return id in (QueueId(self.state.id), as_member)
+
     def _cancel(self, name: str, words: Sequence[str]) -> list[str]:
         options, jobs = read_options(words, "-s --signal", "-b --batch,-f --full,-Q --quiet,-v --verbose")
-        if jobs != [self.state.id]:
-            raise Refusal("a job can cancel or signal only itself. For a step, send its launcher a signal with `kill`")
+        ids = list(map(parse_id, jobs))
+        if ids and name == "scancel" and "--signal" not in options and not any(map(self._is_own, ids)):
+            self._withdraw(ids)
+            return _printing("")
+        if len(ids) != 1 or not self._is_own(ids[0]):
+            raise Refusal(_ONLY_ITS_OWN)
         if "--signal" not in options:
             raise Refusal("that ends the job. To let it complete, end the script with `exit 0`")
         try:
@@ -201,8 +250,12 @@ def _broadcast(words: Sequence[str], directory: str) -> list[str]:
 
 
 def _changes(first: Mapping[str, str], now: Mapping[str, str]) -> dict[str, str | None]:
-    def own_part(value: str | None) -> str | None:
-        return value and ":".join(each for each in value.split(":") if not each.startswith((RUN_PATH, "/dev/fd/")))
+    def own_part(env: Mapping[str, str], name: str) -> str | None:
+        ours = (RUN_PATH, "/dev/fd/", f"{NATIVE_DIR}/")
+        scratch = filter(None, [env.get("TOWLINE_SCRATCH")] if name in IN_SCRATCH else [])
+        prefixes, entries = (*ours, *scratch), env[name].split(":") if name in env else []
+        kept = [each for each in entries if not each.startswith(prefixes)]
+        return ":".join(kept) if kept else None
 
     names = (name for name in {*first, *now} if name not in NEEDED_VARIABLES and not _NOT_PASSED_ON.fullmatch(name))
-    return {name: value for name in names if (value := own_part(now.get(name))) != own_part(first.get(name))}
+    return {name: value for name in names if (value := own_part(now, name)) != own_part(first, name)}

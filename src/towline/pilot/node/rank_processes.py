@@ -11,6 +11,7 @@ import signal
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 
+from towline.batch.variables import known_id
 from towline.host.clock import now_s
 from towline.host.native import NATIVE_DIR
 from towline.host.tasks import Tasks, Wakeup, together
@@ -39,7 +40,7 @@ from towline.pilot.node.memory_use import use_above
 from towline.pilot.node.mpi_start import ModelMarks
 from towline.pilot.node.output import Output
 from towline.pilot.node.queue_desk import QueueDesk
-from towline.pilot.node.script_start import STARTER, starter_argv
+from towline.pilot.node.script_start import STARTER, place_script, starter_argv
 from towline.pilot.node.stand_ins import CannotLaunch, Launcher, StandIns
 from towline.pilot.node.step_environment import launched_environment
 from towline.pilot.node.step_shell import keeping_functions
@@ -128,7 +129,12 @@ class RankProcesses:
 
     async def spawn(self, each: NodeStep) -> None:
         step = each.step
-        programs = () if step.request else (step.programs[step.program_index(step.rank_of(p))] for p in each.processes)
+        is_copied = step.number == MAIN and self._spec.queue and self._spec.queue.copy
+        programs = (
+            ()
+            if step.request or is_copied
+            else (step.programs[step.program_index(step.rank_of(p))] for p in each.processes)
+        )
         for executable in {program.executable for program in programs if program.source == "input"}:
             await self._fetch(executable)
         await together((self._launch if step.request else self._spawn)(each, process) for process in each.processes)
@@ -177,7 +183,7 @@ class RankProcesses:
             program = keeping_functions(program, env)
         with self._starting(program.argv[0]):
             if self._spec.queue and step.number == MAIN:
-                executable, argv = STARTER, starter_argv(self._spec, self._context.launch.incarnation.job, env)
+                executable, argv = STARTER, starter_argv(self._spec, self._known_id(), env)
             else:
                 executable, argv = find_executable(program, self._files.cwd, self._bundle, env), program.argv
             if self._spec.batch and step.is_serial:
@@ -213,6 +219,8 @@ class RankProcesses:
                 return None
             return self._environment(each.step, process, self._setups(each, process))
 
+        if self._spec.queue:
+            place_script(self._spec.queue, self._bundle, self._context.run_dir)
         desk.open(self._desks_tasks, read_submitter(self._bundle) if self._bundle else Submitter(), first_variables)
 
     async def _identify(self, pid: int) -> Launcher:
@@ -478,12 +486,15 @@ class RankProcesses:
         ended = [status for rank, status in self._statuses.items() if rank not in passed_over]
         return any([await asyncio.shield(status) for status in ended])
 
+    def _known_id(self) -> str:
+        return known_id(self._spec, self._context.launch.incarnation.job, self._context.launch.level)
+
     def _environment(self, step: Step, root: int, setups: Sequence[RankSetup]) -> dict[str, str]:
         """For that rank of the step, or for a process that it spawns."""
         if places := self._steps.of(root).places:
             return launched_environment(self._spec, self._bundle, step, places, step.rank_of(root), setups)
         inherited = of_the_site(self._context.home.deployment, self._bundle)
-        slot, job = self._slot_of(root), self._context.launch.incarnation.job
+        slot, job = self._slot_of(root), self._known_id()
         return build_environment(self._spec, self._files.cwd, self._bundle, setups, inherited, slot, job)
 
     def resident_bytes(self) -> int:

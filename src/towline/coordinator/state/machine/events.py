@@ -120,6 +120,7 @@ class Terminated(Event):
 
     root: Digest | None
     sites: list[str]
+    calls: list[bytes] = []
 
 
 class LateFilesStored(Event):
@@ -129,6 +130,7 @@ class LateFilesStored(Event):
     sites: list[str]
     cut: int | None = None  # None: they are the incarnation's last
     has_succeeded: bool = False
+    calls: list[bytes] = []
 
 
 class ExitCounted(Event):
@@ -156,7 +158,7 @@ class TerminationOver(Event):
 
 
 class CallTaken(Event):
-    """The next of its calls of `sbatch` has become a job."""
+    """The next of its calls of `sbatch` or `scancel` has been carried out."""
 
 
 class CannotRun(Event):

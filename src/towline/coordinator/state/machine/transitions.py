@@ -212,7 +212,7 @@ def take_files(change: Change, event: events.Terminated) -> None:
     if event.root:
         change.incarnation.closed = True
         drop_cuts(job)
-        _set_exit(job, _as_they_stood(event.root, event.sites, change.at))
+        _set_exit(job, _as_they_stood(event.root, event.sites, change.at, event.calls))
 
 
 def take_late_files(change: Change, event: events.LateFilesStored) -> None:
@@ -224,7 +224,7 @@ def take_late_files(change: Change, event: events.LateFilesStored) -> None:
         incarnation.closed = True
     else:
         incarnation.stored_cut, incarnation.stored_root, incarnation.stored_sites = event.cut, event.root, event.sites
-    _set_exit(change.job, _as_they_stood(event.root, event.sites, change.at))
+    _set_exit(change.job, _as_they_stood(event.root, event.sites, change.at, event.calls))
     what = "its program had exited 0, and its output is" if event.has_succeeded else "newer files are"
     change.narrate("found", f"{what} stored at {' and '.join(event.sites)}")
 
@@ -392,7 +392,7 @@ def _end(
     elif job.incarnation and (unsaved or not _is_all_kept(change)):
         loss = _book_loss(change, unsaved)
         if exit is None and job.candidates:
-            exit = _as_they_stood((cut := job.candidates[-1]).root, cut.sources, cut.taken_at)
+            exit = _as_they_stood((cut := job.candidates[-1]).root, cut.sources, cut.taken_at, cut.calls)
     drop_cuts(job)
     job.kept, job.missing = ([], []) if outcome == "completed" else (job.kept[-1:], job.missing)
     job.state = Ended(
@@ -425,8 +425,8 @@ def _book_loss(change: Change, unsaved: Unsaved | None) -> Loss:
     return Loss(checkpoint=job.kept[-1].number if job.kept else None)
 
 
-def _as_they_stood(root: Digest, sources: list[str], at: float) -> Exit:
-    return Exit(root=root, sources=sources, at=at, is_cut_short=True)
+def _as_they_stood(root: Digest, sources: list[str], at: float, calls: list[bytes]) -> Exit:
+    return Exit(root=root, sources=sources, at=at, is_cut_short=True, calls=calls)
 
 
 def _shortened(cause: _C, most_chars: int = MAX_TEXT_CHARS) -> _C:

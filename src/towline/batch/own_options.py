@@ -1,0 +1,75 @@
+"""Lets Towline's own options override a script's directives, in the same way whoever submits the script.
+
+A job that another submits gets the #TOWLINE lines of its own script. It gets the sizes, time and name of the first
+command line only if its script is like the first one. The options of the call itself override both.
+"""
+
+import dataclasses
+import os
+from collections.abc import Collection, Iterable, Sequence
+
+from blake3 import blake3
+from msgspec.structs import asdict
+
+from towline.batch.directives import Directive
+from towline.batch.request import Request
+from towline.protocol.base import Refusal
+from towline.protocol.own_options import FirstScript, Likeness, Options
+
+SIZES = ("ranks", "cores_per_rank", "memory_per_rank_bytes")
+OVERRIDING = (*SIZES, "time_s", "name")  # the options for which the queues have directives
+
+
+def own_lines(directives: Iterable[Directive]) -> list[Directive]:
+    return [each for each in directives if each.mark == "TOWLINE" and not each.why_unread]
+
+
+def combined(options: Iterable[Options], without: Collection[str] = ()) -> Options:
+    """Later ones override earlier ones."""
+    given = {name: value for each in options for name, value in asdict(each).items() if value is not None}
+    return Options(**{name: value for name, value in given.items() if name not in without})
+
+
+def settled_by(call: Request) -> set[str]:
+    """Those of `OVERRIDING` that the options of `sbatch` or `qsub` give."""
+    part = call.part
+    has_memory = (part.node_bytes, part.core_bytes, part.total_bytes) != (None, None, None)
+    values = (part.tasks or part.tasks_per_node, part.cores_per_task, has_memory, call.time_s, call.name)
+    return {name for name, value in zip(OVERRIDING, values, strict=True) if value}
+
+
+def likeness_of(script: str, directives: Sequence[Directive], request: Request) -> Likeness:
+    """`request` has the directives alone."""
+    parts = map(dataclasses.asdict, request.components)
+    text = "\n".join(str(each) for each in directives if not each.why_unread)
+    return Likeness(
+        name=os.fsencode(request.name or os.path.basename(script)).decode(errors="replace"),
+        sizes=[{name: value for name, value in part.items() if value is not None} for part in parts],
+        directives=text and blake3(os.fsencode(text)).hexdigest(8),
+    )
+
+
+def options_for(first: FirstScript, likeness: Likeness, lines: Iterable[str], call: Request) -> Options:
+    """For a script that a job submits. `call` has the options of that call alone."""
+    old, own = first.likeness, combined(first.lines[line] for line in lines)
+    old_own = combined(first.lines.values())
+    is_namesake = likeness.name == old.name or "" != likeness.directives == old.directives
+    has_same_sizes = likeness.sizes == old.sizes and all(getattr(own, name) == getattr(old_own, name) for name in SIZES)
+    has_same_nodes = call.part.nodes in (None, first.nodes)
+    withheld = set() if is_namesake else {"name"}
+    if not (has_same_sizes and (is_namesake or any(old.sizes))):
+        withheld |= {*SIZES, "time_s"}
+    given = combined([first.given] if first.given else [], without=withheld | (set() if has_same_nodes else {"ranks"}))
+    return combined([own, given], without=settled_by(call))
+
+
+def override(request: Request, options: Options) -> None:
+    if options.ranks and len(request.components) > 1:
+        raise Refusal("the script asks for several kinds of nodes, so -n cannot give its size. Leave -n out")
+    for part in request.components:
+        if options.ranks:
+            part.tasks, part.most_nodes = options.ranks, None
+        part.cores_per_task = options.cores_per_rank or part.cores_per_task
+        if options.memory_per_rank_bytes:
+            part.set_memory("core_bytes", options.memory_per_rank_bytes // (part.cores_per_task or 1))
+    request.name, request.time_s = options.name or request.name, options.time_s or request.time_s
