@@ -4,7 +4,6 @@ Each raises Refusal for what it cannot answer truly.
 """
 
 import itertools
-import re
 from collections.abc import Mapping, Sequence
 
 from towline.batch.arrays import MAX_MEMBERS
@@ -13,6 +12,7 @@ from towline.batch.tables import read_options as read_options
 from towline.batch.variables import file_name
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import JobSpec
+from towline.protocol.queue_ids import QueueId, parse_id, split_ids
 from towline.protocol.queue_job import QueueJob
 from towline.protocol.queue_nodes import host_list, hosts_in, nodes_of
 from towline.protocol.steps import spans_of
@@ -78,11 +78,18 @@ def row_of(spec: JobSpec, job: str, user: str, ran_s: float | None, now_at: floa
 
 
 def _named(rows: Sequence[Row], ids: Sequence[str]) -> list[Row]:
-    by_id = {row["JobId"]: row for row in rows}
-    wanted = [re.split(r"[._\[]", each)[0] for each in ids if each]
-    if others := [each for each in wanted if each not in by_id]:
-        raise Refusal(f"a job can ask only about itself and the jobs that it has submitted, and not about {others[0]}")
-    return [by_id[each] for each in wanted] or list(rows)
+    def is_named(id: QueueId, row: Row) -> bool:
+        """An array that the job has submitted has one row, which stands for each of its members."""
+        if not row["ArrayTaskId"].isdecimal():
+            return id.job == row["JobId"]
+        return id.names(row["JobId"], row["ArrayJobId"], int(row["ArrayTaskId"])) or id.job == row["JobId"]
+
+    shown = []
+    for word in filter(None, ids):
+        if not (named := [row for row in rows if is_named(parse_id(word), row)]):
+            raise Refusal(f"a job can ask only about itself and the jobs that it has submitted, and not about {word}")
+        shown += named
+    return shown or list(rows)
 
 
 def scontrol(words: Sequence[str], env: Mapping[str, str], rows: Sequence[Row]) -> tuple[str, Sequence[Row]]:
@@ -124,7 +131,7 @@ def _folded(hosts: list[str], *, sorts: bool) -> str:
 def squeue(words: Sequence[str], env: Mapping[str, str], rows: Sequence[Row]) -> tuple[str, Sequence[Row]]:
     options, _ = squeue_options(words, env)
     states, names = states_in(options.get("--states", "all")), options.get("--name", "").lower().split(",")
-    shown = [row for row in _named(rows, options.get("--jobs", "").split(",")) if row["JobState"] in states]
+    shown = [row for row in _named(rows, split_ids(options.get("--jobs", ""))) if row["JobState"] in states]
     shown = [row for row in shown if "--name" not in options or row["JobName"].lower() in names]
     return squeue_table(options, shown), shown
 
@@ -132,7 +139,7 @@ def squeue(words: Sequence[str], env: Mapping[str, str], rows: Sequence[Row]) ->
 def sacct(words: Sequence[str], env: Mapping[str, str], rows: Sequence[Row]) -> tuple[str, Sequence[Row]]:
     options, _ = sacct_options(words, env)
     states, names = states_in(options.get("--state", "all")), options.get("--name", "").split(",")
-    shown = [row for row in _named(rows, options.get("--jobs", "").split(",")) if row["JobState"] in states]
+    shown = [row for row in _named(rows, split_ids(options.get("--jobs", ""))) if row["JobState"] in states]
     shown = [row for row in shown if "--name" not in options or row["JobName"] in names]
     return sacct_table(options, shown), shown
 

@@ -47,6 +47,7 @@ from towline.embedded import create_embedded, temporary_deployment
 from towline.host.home import Home
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.jobs import JobSpec, JobStatus
+from towline.protocol.stops import Withdrawn
 
 if TYPE_CHECKING:
     from towline.client.members import Member
@@ -93,6 +94,7 @@ def run(output: str | None, **options: Any) -> None:
                 has_missed_input = note_missed_inputs(client, ended, began_at)
                 _name_killed_processes(client, ended)
                 later = descendants(client, ids) if job.batch or job.before or job.after else []
+                later = [each for each in later if not isinstance(each.job.cause, Withdrawn)]
                 returns.bring_back(ended, legs_follow=bool(later))
             jobs, is_whole = jobs + ended, is_whole and output_was_shown and not has_missed_input
             for each, submitter in later:

@@ -15,6 +15,7 @@ from towline.client.names import NUMBERS
 from towline.client.placeholders import Values, fill
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.jobs import ENDED, InputFrom, JobSpec, JobStatus
+from towline.protocol.queue_ids import parse_id
 from towline.protocol.queue_job import Ending, Received
 from towline.store.tree_patterns import Patterns
 
@@ -43,7 +44,8 @@ class Needs:
         self._taken = [self._read(text) for text in input_from]
         self.words = [*(fill(str(word), values) for word in needs), *(taken.word for taken in self._taken)]
         self._plain_words = list(self.words)
-        self.words += self._follows
+        self._followed_words = [parse_id(word).job for word in self._follows]
+        self.words += self._followed_words
         # Whether a job has ended in that way, and the input directory is past it. It is then not followed.
         self.is_settled: Callable[[JobId, Ending], bool] = lambda id, ending: False
 
@@ -59,7 +61,7 @@ class Needs:
 
     def groups(self, spec: JobSpec) -> list[str]:
         """The names and the array ids of the jobs that the script's dependencies may mean."""
-        return [*self._follows, *[spec.name] * self.is_singleton]
+        return [*self._followed_words, *[spec.name] * self.is_singleton]
 
     def _read(self, text: str) -> _Taken:
         hidden = _FROM.sub(lambda found: f"\0{(found[1] or '').replace(':', '')}\0", text)  # it is filled in later
@@ -85,7 +87,7 @@ class Needs:
         """
         if spec.queue:
             spec.queue.follows = {
-                each.id: ending for word, ending in self._follows.items() for each in _meant(word, jobs[word], own)
+                each.id: ending for word, ending in self._follows.items() for each in _named_by(word, jobs, own)
             }
             namesakes = _namesakes(spec, own, received) if self.is_singleton and received else []
             follows = dict.fromkeys(namesakes, _ANY) | spec.queue.follows
@@ -100,6 +102,15 @@ class Needs:
             spec.input_from += [
                 InputFrom(jobs=ids, pattern=taken.pattern, directory=to) for to, ids in by_directory.items()
             ]
+
+
+def _named_by(word: str, jobs: dict[str, list[JobStatus]], own: Sequence[JobStatus]) -> list[JobStatus]:
+    id = parse_id(word)
+    members = _meant(id.job, jobs[id.job], own)
+    named = [each for each in members if id.has(each.member)]
+    if members and not named:
+        raise Refusal(f"you have no job {word[:80]}", "unknown_job")
+    return named
 
 
 def _meant(word: str, named: list[JobStatus], own: Sequence[JobStatus]) -> list[JobStatus]:

@@ -37,3 +37,8 @@ def parse_id(word: str) -> QueueId:
     spans = re.findall(_SPAN, found["member"] or found["spans"] or "")
     members = tuple(range(int(first), int(last or first) + 1, int(step or 1)) for first, last, step in spans)
     return QueueId(found["job"], members, found["step"] or "")
+
+
+def split_ids(text: str) -> list[str]:
+    """At the commas outside brackets."""
+    return re.findall(r"(?:\[[^][]*\]|[^,])+", text)

@@ -199,7 +199,7 @@ class QueueDesk:
         """Whether it names this job, and no other."""
         queue, member = self._spec.queue, self._spec.member
         as_member = queue and member is not None and QueueId(queue.array_id, (range(member, member + 1),))
-        return id in (QueueId(self.state.id), as_member)
+        return id.step in ("", "batch") and id._replace(step="") in (QueueId(self.state.id), as_member)
 
     def _cancel(self, name: str, words: Sequence[str]) -> list[str]:
         options, jobs = read_options(words, "-s --signal", "-b --batch,-f --full,-Q --quiet,-v --verbose")
@@ -215,7 +215,7 @@ class QueueDesk:
             number = signal_number(options["--signal"])
         except CannotTake as error:
             raise Refusal(f"it {error}") from None
-        is_full, is_batch = "--full" in options, "--batch" in options or name == "qsig"
+        is_full, is_batch = "--full" in options, "--batch" in options or name == "qsig" or ids[0].step == "batch"
         for to_script in (True, False) if is_full else (is_batch,):
             self.state.signals.append(EarlySignal(number=number, ahead_s=0, to_script=to_script))
         return _printing("")
