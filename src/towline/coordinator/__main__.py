@@ -10,6 +10,7 @@ from towline.coordinator.control.sqlite import SqliteStore
 from towline.coordinator.garbage import keep_collections_short
 from towline.coordinator.replica import Replica
 from towline.host.daemon import run_daemon
+from towline.host.folder_owner import claim_folder
 from towline.host.home import Home
 from towline.host.tasks import watched
 from towline.net.network import Network
@@ -38,6 +39,8 @@ async def open_control_store(network: Network, index: int) -> ControlStore:
     if len(replicas) > 1:
         from towline.coordinator.control.etcd import open_etcd  # grpc is slow to import
 
+        path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        claim_folder(path / "coordinator-owner", str(network.identity))
         return await open_etcd(home, index)
     return MirroredStore(SqliteStore(path), network, path / "adopt-records")
 

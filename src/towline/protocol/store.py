@@ -249,6 +249,7 @@ class KeyPage(Record):
     last: str  # for the next request; empty on the last page
     doubts: bytes  # the keys of chunks that it may have
     is_sure: bool  # that it has no others
+    owns_folder: bool = False  # its `path` has a record of that, so no other server has the same files
 
 
 class ListKeys(Message):

@@ -31,11 +31,13 @@ class Census:
         doubts = [*itertools.islice(itertools.chain(store.table.unreadable, store.packs.unindexed), KEYS_PER_PAGE)]
         keys = keys[~are_among(keys, distinct(unpack_keys(pack_keys(store.table.unreadable))))]
         is_sure = not store.doubt("") and len(doubts) < KEYS_PER_PAGE
-        return KeyPage(keys=packed(keys), last=last, doubts=b"" if last else pack_keys(doubts), is_sure=is_sure)
+        doubted = b"" if last else pack_keys(doubts)
+        return KeyPage(keys=packed(keys), last=last, doubts=doubted, is_sure=is_sure, owns_folder=store.owns_folder)
 
     async def check(self, request: CheckRoots) -> Collected:
         collector, servers = self._store.collector, self._fleet.servers(self._site)
         held, doubts, unsure = dict[Server, Keys](), list[bytes](), set[Server]()
+        may_share = set[Server]()  # their files, so their copies are not known to be second ones
 
         async def count(server: Server) -> None:
             keys, after = bytearray(), ""
@@ -45,6 +47,7 @@ class Census:
                     keys += unpack_keys(page.keys).tobytes()
                     doubts.append(page.doubts)
                     unsure.update([] if page.is_sure and not server.disagreement else [server])
+                    may_share.update([] if page.owns_folder else [server])
                     if not (after := page.last):
                         held[server] = np.frombuffer(keys, np.uint64)
 
@@ -71,7 +74,7 @@ class Census:
                 collection.is_marked = False
                 collector.count_afresh()
                 raise StoreError("it has found a damaged row, and will read its manifests again") from None
-        if request.audit and all_answered:
+        if request.audit and all_answered and not may_share:
             with contextlib.suppress(StoreError):  # it only saves room
                 await _give_up_second_copies(held, request.tickets)
         return verdicts

@@ -48,9 +48,11 @@ def _is_tiny(row: Row) -> bool:
 
 
 class ChunkStore:
-    def __init__(self, path: Path, blobs: Blobs, quota_bytes: int | None, *, suspect: bool = False) -> None:
+    def __init__(
+        self, path: Path, blobs: Blobs, quota_bytes: int | None, *, suspect: bool = False, owns_folder: bool = True
+    ) -> None:
         """Blocks. Follow it with `index.load`, and with `reconcile` to make it sure."""
-        self.path, self.blobs = path, blobs
+        self.path, self.blobs, self.owns_folder = path, blobs, owns_folder
         self.table = ChunkTable(path, blobs, suspect=suspect)
         self.index = self.table.index
         self.room = Room(self.index, blobs, quota_bytes)

@@ -6,7 +6,8 @@ import errno
 import logging
 from pathlib import Path
 
-from towline.host.disk import replace_file, sync_directory
+from towline.host.disk import sync_directory
+from towline.host.folder_owner import claim_folder
 from towline.host.home import Home
 from towline.host.sqlite import close_to_others
 from towline.host.tasks import Wakeup, together
@@ -25,26 +26,34 @@ from towline.store.server.salvage import salvage
 from towline.store.server.scrub import scrub
 
 _PASSING_ERRORS = (errno.EIO, errno.ESTALE, errno.ETIMEDOUT)
-_BUCKET_FILE = "s3_url"  # in `path`: the one that the server was first started with
+OWNER_MARK = "store-owner"  # its note is the whole prefix of the objects, which stays if the server is renamed
+_OLD_BUCKET_FILE = "s3_url"  # in which earlier releases noted only the `s3_url`
 _WATCH_EVERY_S = 1.0
 _FIRST_CHECK_S = 2.0  # a server that needs longer to check its disk serves meanwhile
 
 log = logging.getLogger(__name__)
 
 
-def _refuse_other_place(path: Path, config: StoreConfig, name: str) -> None:
-    """Nothing would ever read or delete the chunks in the place where the server has kept them so far."""
+def _claim(path: Path, config: StoreConfig, name: str) -> str | None:
+    """As `claim_folder`. It also refuses a new place for the chunks, since nothing would read the old one."""
     if config.s3_url and (folder := path / "chunks").exists():
         raise Refusal(
             f"{name} has an `s3_url`, but its `path` {path} has been used without one. If it has already run with this"
             f" bucket, under an earlier release, move {folder} away. Otherwise take the `s3_url` out again and add a"
             " new server for the bucket, or give this one an empty `path` if another site holds all of its data"
         )
-    if (note := path / _BUCKET_FILE).exists() and (used := note.read_text()) != (config.s3_url or "").rstrip("/"):
+    url, note = (config.s3_url or "").rstrip("/"), path / _OLD_BUCKET_FILE
+    used = note.read_text() if note.exists() else url
+    if (prefix := claim_folder(path / OWNER_MARK, name, used and f"{used}/{name}")) is not None:
+        with contextlib.suppress(OSError):
+            note.unlink()
+        note, used = path / OWNER_MARK / name, prefix.rpartition("/")[0]
+    if used != url:
         raise Refusal(
-            f"{name} has kept its chunks in {used}, which is no longer its `s3_url`. Put that back, and add a new"
-            f" server for the new place. Or remove {note}, if that bucket holds nothing of this server's any more"
+            f"{name} has kept its chunks in {used or path}, which is not its `s3_url` now. Put that back, and add a"
+            f" new server for the new place. Or remove {note}, if the old one holds nothing of this server's any more"
         )
+    return prefix
 
 
 def open_store(home: Home, config: StoreConfig, name: str, suspect: bool) -> ChunkStore:
@@ -53,20 +62,17 @@ def open_store(home: Home, config: StoreConfig, name: str, suspect: bool) -> Chu
     path.mkdir(mode=0o700, parents=True, exist_ok=True)
     for directory in created:
         sync_directory(directory.parent)
+    prefix = _claim(path, config, name)
     for database in (INDEX_FILE, MIRROR_FILE):
         close_to_others(path / database)
-    _refuse_other_place(path, config, name)
     blobs: Blobs
     if config.s3_url:
         from towline.store.server.s3 import S3Blobs  # boto3 is slow to import
 
-        blobs = S3Blobs(config.s3_url, config.s3_endpoint, name)
-        if not (path / _BUCKET_FILE).exists():
-            with contextlib.suppress(OSError):  # a server on a full disk must still serve
-                replace_file(path / _BUCKET_FILE, config.s3_url.rstrip("/").encode())
+        blobs = S3Blobs(config.s3_url, config.s3_endpoint, (prefix or name).rpartition("/")[2])
     else:
         blobs = DiskBlobs(path / "chunks")
-    return ChunkStore(path, blobs, config.quota_bytes, suspect=suspect)
+    return ChunkStore(path, blobs, config.quota_bytes, suspect=suspect, owns_folder=prefix is not None)
 
 
 async def make_sure(store: ChunkStore) -> None:
