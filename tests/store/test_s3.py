@@ -7,6 +7,7 @@ import threading
 import boto3
 import pytest
 from botocore.awsrequest import AWSResponse
+from moto.s3.models import s3_backends
 from moto.server import ThreadedMotoServer
 from urllib3 import HTTPResponse
 
@@ -37,6 +38,7 @@ def endpoint(monkeypatch, tmp_path):
     server.start()
     yield f"http://127.0.0.1:{server.get_host_and_port()[1]}"
     server.stop()
+    s3_backends.reset()  # the buckets belong to this process, and not to the server
 
 
 async def test_the_bucket_alone_holds_a_sites_data(endpoint, tmp_path):
