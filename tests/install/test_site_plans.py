@@ -8,7 +8,7 @@ import pytest
 
 from towline import deploy
 from towline.admin import Account, NewSite, add_site, apply
-from towline.admin.applying import safe_order, settings_read_at
+from towline.admin.change import safe_order, settings_read_at
 from towline.admin.release import Platform, libraries
 from towline.admin.requests import Reach, Surveyed
 from towline.admin.routes import Hub, Route, find_route

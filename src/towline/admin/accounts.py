@@ -19,7 +19,7 @@ from towline.protocol.base import Refusal
 from towline.protocol.deployment import Config
 from towline.protocol.versions import check_version
 
-ACCOUNTS_VERSION = 1  # also of `upgrade.json` beside it, and of each site's `applied.json`
+ACCOUNTS_VERSION = 1  # also of `rollout.json` beside it, and of each site's `applied.json`
 
 
 class Account(Config):

@@ -14,8 +14,9 @@ import msgspec
 
 from towline import deploy
 from towline.admin.accounts import Account, one_change_at_a_time, read_accounts, write_accounts
-from towline.admin.applying import Rollout, visiting_all
+from towline.admin.applying import visiting_all
 from towline.admin.requests import CheckHost, StopListening, Survey, Surveyed
+from towline.admin.rollout import Rollout
 from towline.admin.routes import FIRST_SITE_REMEDY, Hub, Route, find_route, route_over
 from towline.admin.visit import Tell, Visit
 from towline.client.session import default_home

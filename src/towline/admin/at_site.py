@@ -15,25 +15,33 @@ from typing import assert_never
 
 import msgspec
 
-from towline.admin import requests, survey
+from towline.admin import inspecting, requests, survey
 from towline.admin.accounts import one_change_at_a_time
+from towline.admin.change import coordinating_sites, is_in_batch
 from towline.admin.requests import Applied
 from towline.admin.routes import hosts_of
+from towline.deploy import chains
 from towline.deploy.holders import copy_site
+from towline.deploy.leftovers import UNCONFIRMED, UNSAVED
 from towline.doctor.host import check_host
+from towline.host import supervisor
 from towline.host.clock import now_s
 from towline.host.disk import replace_file
 from towline.host.home import Home
 from towline.host.removal import remove_tree
 from towline.host.services import services
 from towline.host.ssh import Ssh, SshError
+from towline.host.turns import Turns
 from towline.net.sockets import is_local, join_address
 from towline.protocol.base import Refusal
+from towline.protocol.deployment import Deployment
 from towline.site.providers import open_provider
 from towline.site.providers.base import QueueError
 
+_WITH_STDERR = ["sh", "-c", 'said=$("$@" 2>&1) && echo "$said" || { echo "$said" >&2; exit 1; }', "sh"]
 _VOTES, _VOTE_WITHIN_S = b"the etcd member votes", 900.0
 _SSH_WITHIN_S = 120.0
+_FOR_UPGRADE = b"for an upgrade\n"  # in the markers of a `down --stay` that `apply` ran, and so may end
 
 
 class _Site:
@@ -41,6 +49,7 @@ class _Site:
         self.name, self.path = name, Path(os.environ["TOWLINE_HOME"])
         self.record, self.command = self.path / "applied.json", Path(sys.prefix, "towline")
         self.listeners = contextlib.ExitStack()
+        self._said = ""  # by the commands of the present request
 
     @property
     def home(self) -> Home:
@@ -60,7 +69,7 @@ class _Site:
             case requests.TrySsh():
                 Ssh.parse(request.via).run(["true"], timeout_s=_SSH_WITHIN_S)
             case requests.Update():
-                self._update(request)
+                return self._update(request)
             case requests.Stop():
                 self._stop(request)
             case requests.CheckHost():
@@ -71,14 +80,21 @@ class _Site:
 
     def _applied(self) -> Applied | None:
         with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
-            return msgspec.json.decode(self.record.read_bytes(), type=Applied | None)
+            if applied := msgspec.json.decode(self.record.read_bytes(), type=Applied | None):
+                running = inspecting.running_file(self.home, self.name)
+                is_in_effect = self._turn() >= applied.from_turn and running and running[0] == self.home.file
+                return Applied(applied.release, applied.generation, applied.settings if is_in_effect else None)
         return None
+
+    def _turn(self) -> int:
+        return turns.newest_number() if (turns := Turns(self.home, self.name)).folder.exists() else 0
 
     def _note(self, applied: Applied | None) -> None:
         replace_file(self.record, msgspec.json.encode(applied))
 
-    def _inspect(self, request: requests.Inspect) -> Applied | None:
-        if not request.is_upgrading and (marker := next(self.path.glob("run/stay-down-*"), None)):
+    def _inspect(self, request: requests.Inspect) -> requests.Inspected:
+        home, is_stopped = self.home, self._is_stopped_for_upgrade()
+        for marker in supervisor.all_stay_down_markers(home) if not is_stopped else ():
             raise Refusal(
                 "the daemons were stopped with `towline down --stay`: start them with `towline up --resume` on "
                 f"{marker.name.removeprefix('stay-down-')}. If that host is gone, remove {marker}"
@@ -86,7 +102,27 @@ class _Site:
         for host in request.hosts:
             if not is_local(join_address(host, 0)):
                 self._run_on(host, "--version")
-        return self._applied()
+        keys = {self.path / name: data for name, data in request.files.items() if name.endswith(".pem")}
+        found = requests.Inspected(
+            applied=self._applied(),
+            is_stopped_for_upgrade=is_stopped,
+            has_new_keys=any(file.exists() and file.read_bytes() != data for file, data in keys.items()),
+        )
+        if (running := inspecting.running_file(home, self.name)) and self.name in running[1].sites:
+            before, after = running[1], msgspec.toml.decode(request.files[home.file.name], type=Deployment)
+            if obstacle := next(inspecting.obstacles(home, self.name, before, after), None):
+                raise Refusal(f"{obstacle}. Nothing has been changed")
+            given_up = inspecting.stores_given_up(home, self.name, before, after)
+            found.file, found.has_coordinator = running[0].read_bytes(), self.name in coordinating_sites(before)
+            found.is_running = inspecting.is_running(home, self.name, before)
+            found.leaves_data, found.can_go_back = any(given_up.values()), all(given_up.values())
+        return found
+
+    def _is_stopped_for_upgrade(self) -> bool:
+        """`_stop` first points the home's `towline` at the new release, and signs the markers only at its end."""
+        markers, applied, link = supervisor.all_stay_down_markers(self.home), self._applied(), self.path / "towline"
+        is_relinked = applied and link.is_symlink() and link.readlink().parent.stem != applied.release
+        return bool(markers and (is_relinked or all(each.read_bytes() == _FOR_UPGRADE for each in markers)))
 
     def _hosts(self) -> list[str]:
         with contextlib.suppress(Refusal):  # with no file that can be read, only this host is known
@@ -95,7 +131,7 @@ class _Site:
 
     def _run_on(self, host: str, *words: str) -> None:
         try:
-            Ssh(host).run([str(self.command), *words])
+            self._said += Ssh(host).run([*_WITH_STDERR, str(self.command), *words]).decode(errors="replace")
         except SshError as error:
             raise SshError(f"some of its daemons are on {host}, and from {os.uname().nodename} {error}") from None
 
@@ -107,6 +143,7 @@ class _Site:
             done = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True, errors="replace")
             if done.returncode:
                 raise Refusal(done.stderr.replace("towline: ", "").strip())
+            self._said += done.stderr
         for host in others:
             try:
                 self._run_on(host, *words)
@@ -114,38 +151,62 @@ class _Site:
                 if host in self._hosts():  # any other is being replaced, and may be dead
                     raise
 
-    def _update(self, request: requests.Update) -> None:
+    def _update(self, request: requests.Update) -> requests.Updated:
         file, hosts, applied = self.home.file, self._hosts(), self._applied()
-        before = file.read_bytes() if file.exists() else None
+        running, is_upgrading = inspecting.running_file(self.home, self.name), self._is_stopped_for_upgrade()
+        before, self._said = (running[0] if running else file).read_bytes() if file.exists() else None, ""
         self._receive(request.files)
-        if applied == request.applied and not request.is_upgrading:
-            return self._run(hosts, "up")
-        self._note(msgspec.structs.replace(request.applied, settings=None))
+        if applied == request.applied and not is_upgrading:
+            self._run(hosts, "up")
+            return self._updated()
         self._link_command()
         try:
-            if before:
-                self._run(hosts, "down")
-            replicas = [each for each in services(self.home.deployment) if each.kind == "coordinator"]
-            logs = [each.log(self.home) for each in replicas if each.site == self.name and request.awaits_vote]
-            sizes = {log: log.stat().st_size if log.exists() else 0 for log in logs}
-            self._run(self._hosts(), "up", *["--resume"] * request.is_upgrading)
-        except Refusal as refusal:
-            if request.is_upgrading or before == file.read_bytes():
+            self._restart(hosts, request.applied, awaits_vote=request.awaits_vote, resumes=is_upgrading)
+        except Refusal as refusal:  # it goes back by itself, since the connection may be lost by now
+            if is_upgrading or before == file.read_bytes() or (running and self._has_lost_store_of(running[1])):
                 raise
-            self._run(self._hosts(), "down")
+            hosts = self._hosts()
             if before is None:
+                self._run(hosts, "down")
                 file.unlink()
                 self._note(None)
                 raise
             replace_file(file, before)
             if self.name not in self.home.deployment.sites:
+                self._run(hosts, "down")
                 raise
-            self._run(hosts, "up")
-            self._note(applied)
+            self._restart(hosts, applied or msgspec.structs.replace(request.applied, settings=None))
             raise Refusal(f"{refusal}\nIts daemons run again with their earlier settings") from None
+        return self._updated()
+
+    def _has_lost_store_of(self, before: Deployment) -> bool:
+        return not all(inspecting.stores_given_up(self.home, self.name, before, self.home.deployment).values())
+
+    def _restart(self, hosts: list[str], applied: Applied, *, awaits_vote: bool = False, resumes: bool = False) -> None:
+        """Has the daemons, which have been running on `hosts`, run with the home's file."""
+        home, sizes = self.home, {}
+        turns, in_batch = Turns(home, self.name), is_in_batch(home.deployment, self.name)
+        from_turn = self._turn() + 1 if in_batch else 0
+        self._note(msgspec.structs.replace(applied, settings=None))
+        if in_batch and turns.wanted.exists() and not resumes:
+            chains.hand_over(turns)
+        else:
+            self._run(hosts, "down")
+            replicas = [each for each in services(home.deployment) if each.kind == "coordinator"]
+            logs = [each.log(home) for each in replicas if each.site == self.name and awaits_vote]
+            sizes = {log: log.stat().st_size if log.exists() else 0 for log in logs}
+            self._run(self._hosts(), "up", *["--resume"] * resumes)
         for log, size in sizes.items():
             _await_vote(log, size)
-        self._note(request.applied)
+        self._note(msgspec.structs.replace(applied, from_turn=from_turn))
+
+    def _updated(self) -> requests.Updated:
+        home, applied = self.home, self._applied()
+        is_queued = is_in_batch(home.deployment, self.name) and not (
+            applied and applied.settings and inspecting.is_running(home, self.name, home.deployment)
+        )
+        warnings = [each for each in (UNSAVED, UNCONFIRMED) if each in self._said]
+        return requests.Updated(is_queued=is_queued, warnings=warnings)
 
     def _receive(self, files: dict[str, bytes]) -> None:
         with tempfile.TemporaryDirectory(dir=self.home.make_private("credentials")) as folder:
@@ -180,6 +241,8 @@ class _Site:
         else:
             self._link_command()  # first, or a service manager would wait with the old release, and start that
             self._run(hosts, "down", "--stay")
+            for marker in supervisor.all_stay_down_markers(home):
+                replace_file(marker, _FOR_UPGRADE)
         if has_pilots:
             with contextlib.suppress(QueueError, OSError):  # one that is left gets no work, and ends by itself
                 asyncio.run(asyncio.wait_for(_cancel_pilots(home, self.name), _SSH_WITHIN_S))

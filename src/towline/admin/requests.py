@@ -16,6 +16,7 @@ class Applied(msgspec.Struct):
     release: str
     generation: list[int]  # the protocol level and the handshake's version, which later releases only raise
     settings: str | None  # a digest of those that matter there. None while they are being changed
+    from_turn: int = 0  # daemons in batch jobs have those settings only from this turn on
 
 
 class _Request(Config, tag=True):
@@ -23,10 +24,21 @@ class _Request(Config, tag=True):
 
 
 class Inspect(_Request):
-    """Checks that the site can be changed on each of these hosts. Replies with its `Applied`, if any."""
+    """Checks that the site could take these files, and be restarted on each of these hosts. -> `Inspected`."""
 
     hosts: list[str]
-    is_upgrading: bool = False
+    files: dict[str, bytes]
+
+
+class Inspected(Config):
+    applied: Applied | None
+    is_stopped_for_upgrade: bool
+    has_new_keys: bool  # the files replace a credential, as after `revoke`
+    file: bytes | None = None  # the deployment.toml that it runs with, or last ran with
+    is_running: bool = False
+    has_coordinator: bool = False
+    leaves_data: bool = False  # the new file gives up a store whose data may still be there
+    can_go_back: bool = True  # False if it gives up one that is gone, as after its folder was moved
 
 
 class Survey(_Request):
@@ -67,12 +79,16 @@ class TrySsh(_Request):
 
 
 class Update(_Request):
-    """Takes the files, and has the daemons run with them. They restart unless `applied` is what they run with."""
+    """Has the daemons run with these files. They restart unless `applied` is what they run with. -> `Updated`."""
 
     files: dict[str, bytes]
     applied: Applied
-    is_upgrading: bool = False
     awaits_vote: bool = False  # the reply waits until the site's coordinator replica votes again
+
+
+class Updated(Config):
+    is_queued: bool  # the daemons get the files with a batch job that has yet to start. One that runs goes on till then
+    warnings: list[str]  # of work that could not be saved
 
 
 class Stop(_Request):

@@ -110,11 +110,16 @@ def revoke(name: str | None) -> None:
         if not holder.is_person and not home.credential(holder).exists():
             note(f"{holder} is revoked. It is not in deployment.toml, so it gets no new credential")
         elif not holder.is_person:
-            note(f"{holder} is revoked, and has a new credential: `towline export {holder.site} DIR`, and restart it")
+            note(
+                f"{holder} is revoked, and has a new credential. Run `towline apply`, or for a site that was set up by "
+                f"hand: `towline export {holder.site} DIR`, and restart it"
+            )
         elif home.credential(holder).exists():
             note(f"{holder} is revoked. This home had no other admin, so it has a new credential of that name")
         else:
             note(f"{holder} is revoked. Their jobs go on until an admin cancels them")
+    if len(home.deployment.coordinators) > 1 and any(each.role == "coordinator" for each in held):
+        note("etcd keeps its open connections until the other replicas restart: `towline apply` restarts them in turn")
     for daemon, reason in missed.items():
         note(f"{daemon.name} has not been told: {reason}")
     if list_file(home).exists() and sum(each.kind == "coordinator" for each in missed) == len(
@@ -152,13 +157,14 @@ def up(sites: tuple[str, ...], foreground: bool, resume: bool, nodes_off: tuple[
     in_batch = [each for each in chosen if home.deployment.sites[each.site].daemons == "batch"]
     if foreground and in_batch:
         raise Refusal(f"the daemons of {in_batch[0].site} run in batch jobs, so leave out --foreground")
-    marker = supervisor.stay_down_marker(home)
-    if resume and marker.exists():
-        marker.unlink()
+    if resume and (markers := supervisor.binding_markers(home, chosen)):
+        for marker in markers:
+            marker.unlink(missing_ok=True)
         time.sleep(10 * _LOOK_EVERY_S)  # a service manager's `up` goes first, if one waits
-    if foreground and marker.exists():  # a service manager gives up on a command that keeps exiting
+    # A service manager gives up on a command that keeps exiting.
+    if foreground and supervisor.binding_markers(home, chosen):
         note("waiting for `towline up --resume`")
-        while marker.exists():
+        while supervisor.binding_markers(home, chosen):
             time.sleep(_LOOK_EVERY_S)
     for text in chains.start_chains(home, chosen, nodes_off):
         note(text)

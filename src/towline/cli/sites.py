@@ -56,12 +56,13 @@ def add_site(name: str, here: bool, setup: tuple[str, ...], wait_s: float, no_pi
 
 
 @click.command()
-@click.option("--no-hold", is_flag=True, help="Upgrade without saving the jobs first, as when the daemons are down.")
+@click.option("--no-hold", is_flag=True, help="Go on without saving the jobs first, as when the daemons are down.")
 def apply(no_hold: bool) -> None:
     """Send deployment.toml and this release to all sites.
 
-    It restarts only the sites that an edit affects, one at a time, and starts any that are down. If they run another
-    release, it holds all jobs, upgrades every site, and releases the jobs. After an error, run it again.
+    It refuses an edit that would lose data. It restarts only the sites that an edit affects, one at a time, and starts
+    any that are down. If they run another release, it holds all jobs, upgrades every site, and releases the jobs.
+    After an error, run it again.
     """
     _end_tidily_on_signals()
     outcomes = admin.apply(hold=not no_hold, may_prompt=sys.stdin.isatty(), tell=note)

@@ -44,12 +44,17 @@ def start_chains(home: Home, chosen: Sequence[Service], nodes_off: Sequence[str]
         yield _run(_give_up(node, [turns for turns in everywhere if turns.folder.exists()]))
     for turns in everywhere:
         if home.deployment.sites[turns.site].daemons == "batch":
-            supervisor.refuse_if_staying_down(home)
+            supervisor.refuse_if_staying_down(home, chosen)
             yield _run(_start(turns))
         elif turns.wanted.exists():
             raise Refusal(f"the daemons of {turns.site} were started in batch jobs: run `towline down` first")
         elif turns.folder.exists() and (left := asyncio.run(end_the_dead(turns, _ANSWER_WITHIN_S))):
             raise Refusal(doubt_about(left[0], turns.site))
+
+
+def hand_over(turns: Turns) -> None:
+    """Queues a job that takes over with the home's present file. The one that runs goes on until then."""
+    _run(_start(turns, replaces=True))
 
 
 def started_chains(home: Home) -> list[Turns]:
@@ -91,10 +96,10 @@ async def _give_up(node: str, everywhere: Sequence[Turns]) -> str:
     return f"the daemons no longer wait for {node}" if there else f"the daemons wait for no node called {node}"
 
 
-async def _start(turns: Turns) -> str:
+async def _start(turns: Turns, *, replaces: bool = False) -> str:
     jobs = Jobs(turns.home, turns.site)
     listing = await jobs.poll()
-    if turns.wanted.exists() and (turn := await awake_turn(turns)):
+    if not replaces and turns.wanted.exists() and (turn := await awake_turn(turns)):
         await jobs.queue_successors(turn, listing)
         return f"the daemons of {turns.site} already run, in {turn}. After an edit: towline down, then towline up"
     number = turns.newest_number() if turns.folder.exists() else 0
@@ -136,7 +141,8 @@ async def _prepare(turns: Turns) -> None:
     home.make_private("run")
     home.make_private("logs")
     turns.folder.mkdir(exist_ok=True)
-    replace_file(turns.started_with, home.file.read_bytes())
+    if not (turns.wanted.exists() and turns.started_with.exists()):  # else the job that takes over writes it
+        replace_file(turns.started_with, home.file.read_bytes())
     if home.deployment.sites[turns.site].via:
         (signpost := Path.home() / turns.signpost).parent.mkdir(parents=True, exist_ok=True)
         signpost.unlink(missing_ok=True)

@@ -19,11 +19,11 @@ from towline.site.providers.local import LocalProvider
 from towline.site.saved_state import load_saved_state
 
 _USUAL_S, _FAILOVER_S, _LOOK_EVERY_S = 2.0, 8.0, 0.05
-_UNSAVED = (
+UNSAVED = (
     "not every job could be checkpointed, which takes a coordinator and the stores of two sites."
     " Those may go on from an earlier checkpoint"
 )
-_UNCONFIRMED = (
+UNCONFIRMED = (
     "the daemons run another release. Their pilots have been given notice, but this release cannot ask whether every"
     " job was checkpointed. A job that was not goes on from an earlier checkpoint"
 )
@@ -93,13 +93,13 @@ async def _vacate(home: Home, agent: Service) -> str | None:
                 provider.give_notice()
             is_vacated = provider is None or provider.is_vacated
             if (jobs := await ask(list(first)) if first else {}) is None:
-                return _UNSAVED
+                return UNSAVED
             if is_vacated and not any(job.is_unsaved for job in jobs.values()):
                 if first and any(job.failed_saves != first[name].failed_saves for name, job in jobs.items()):
-                    return _UNSAVED
-                return _UNCONFIRMED if is_other_release and pilots else None
+                    return UNSAVED
+                return UNCONFIRMED if is_other_release and pilots else None
             if now_s() > until_s and not any(job.is_being_copied for job in jobs.values()):
-                return _UNSAVED
+                return UNSAVED
             await asyncio.sleep(_LOOK_EVERY_S)
 
 

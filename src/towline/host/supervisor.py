@@ -47,10 +47,14 @@ def as_started(home: Home) -> Home:
     return home
 
 
-def running_deployments(home: Home) -> list[Deployment]:
-    """What the supervisors that run from this home have read, on whichever host."""
+def running_files(home: Home) -> list[Path]:
+    """Copies of what the supervisors that run from this home have read, on whichever host."""
     copies = [file.with_suffix(".toml") for file in home.path.glob("run/supervisor-*.pid") if _holder_of(file)]
-    return [read_toml(copy, Deployment) for copy in copies if copy.exists()]
+    return [copy for copy in copies if copy.exists()]
+
+
+def running_deployments(home: Home) -> list[Deployment]:
+    return [read_toml(copy, Deployment) for copy in running_files(home)]
 
 
 def log_file(home: Home) -> Path:
@@ -72,8 +76,23 @@ def stay_down_marker(home: Home) -> Path:
     return home.path / "run" / f"stay-down-{socket.gethostname()}"
 
 
-def refuse_if_staying_down(home: Home) -> None:
-    if stay_down_marker(home).exists():
+def all_stay_down_markers(home: Home) -> list[Path]:
+    return sorted(home.path.glob("run/stay-down-*"))
+
+
+def binding_markers(home: Home, chosen: Sequence[Service]) -> list[Path]:
+    """Those that keep these daemons down. Any host that shares the home could start daemons that belong to none."""
+    in_batch = any(home.deployment.sites[each.site].daemons == "batch" for each in chosen)
+    is_anywhere = in_batch or _has_no_host(home)
+    return [each for each in all_stay_down_markers(home) if is_anywhere or each == stay_down_marker(home)]
+
+
+def _has_no_host(home: Home) -> bool:
+    return all(service.address.startswith("unix:") for service in services(home.deployment))
+
+
+def refuse_if_staying_down(home: Home, chosen: Sequence[Service]) -> None:
+    if binding_markers(home, chosen):
         raise Refusal("the daemons were stopped with `towline down --stay`: start them with `towline up --resume`")
 
 
@@ -83,7 +102,7 @@ def running_pid(home: Home) -> int | None:
 
 def refuse_second_host(home: Home) -> None:
     """A Unix socket in a shared home looks dead from any other host, whose daemons would then replace it."""
-    if all(service.address.startswith("unix:") for service in services(home.deployment)):
+    if _has_no_host(home):
         for file in home.path.glob("run/supervisor-*.pid"):
             if file != _pid_file(home) and _holder_of(file):
                 raise Refusal(
@@ -112,7 +131,7 @@ def start(
 
     `pilot` is a command to start once beside the daemons. Its agent finds it, so a job need not wait for one.
     """
-    refuse_if_staying_down(home)
+    refuse_if_staying_down(home, chosen)
     options = ["--temporary"] * temporary + (["--pilot", *pilot] if pilot else [])
     with open(log_file(home), "ab") as log:
         return subprocess.Popen(

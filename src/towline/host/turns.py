@@ -28,7 +28,7 @@ class Turns:
         self.home, self.site = home, site
         self.folder = home.path / "run" / f"batch-{site}"
         self.wanted = self.folder / "wanted"  # exists from `towline up` until `towline down`
-        self.started_with = self.folder / "deployment.toml"  # as it was at `up`
+        self.started_with = self.folder / "deployment.toml"  # as the newest turn read it, or else as it was at `up`
 
     @classmethod
     def all_in(cls, home: Home) -> list["Turns"]:

@@ -16,6 +16,7 @@ from collections.abc import Sequence
 
 from towline.host.backoff import growing_waits
 from towline.host.clock import now_s
+from towline.host.disk import replace_file
 from towline.host.services import services
 from towline.host.tasks import first_of, together
 from towline.host.turns import Turns
@@ -61,6 +62,7 @@ class Keeper:
             addresses={daemon.service.address: daemon.address for daemon in self._daemons},
         )
         self._problems: dict[str, str] = {}
+        self._file = home.file.read_bytes()
 
     async def run(self) -> None:
         try:
@@ -77,6 +79,9 @@ class Keeper:
                 while not await listens(gateway.address, self._turns.folder):
                     await asyncio.sleep(0.02)
         self._turn = self._turns.take(self._turn)
+        with contextlib.suppress(OSError):
+            if self._turns.wanted.exists():
+                replace_file(self._turns.started_with, self._file)
         log.info("%s has turn %d", self._turn, self._turn.number)
         await first_of(self._until_unwanted(), self._serve)
         await asyncio.gather(*(daemon.stop() for daemon in self._of_kind("agent", "store", "coordinator")))

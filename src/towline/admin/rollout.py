@@ -1,0 +1,281 @@
+"""One change of the running deployment to this home's `deployment.toml` and this machine's release.
+
+1. Nothing stops until each site has said what it runs, and the change from that is known to be safe.
+2. Jobs that could not be saved later are saved and held.
+3. Sites restart one at a time, each only once the coordinator has the ones before it back. A site is left running if
+   nothing that it reads has changed. If one fails, all go back to the file that the coordinators ran with.
+4. While a site's daemons wait in its queue, no other site that runs is restarted.
+5. For an upgrade, all jobs are held, all sites stop, and all start with the new release.
+6. Once the service is whole, the jobs are released.
+"""
+
+import tempfile
+from pathlib import Path
+from typing import Literal
+
+from blake3 import blake3
+
+from towline import deploy
+from towline.admin import paused, service, upgrading
+from towline.admin.accounts import read_accounts
+from towline.admin.change import IF_GONE, Change, coordinating_sites, is_in_batch, safe_order, settings_read_at
+from towline.admin.release import release_id
+from towline.admin.requests import Applied, Inspect, Inspected, Reach, Stop, Update, Updated
+from towline.admin.routes import hosts_of
+from towline.admin.visit import Tell, Visit
+from towline.coordinator.control.mirrored import MAX_SITES
+from towline.host.disk import replace_file
+from towline.host.home import Home
+from towline.net.handshake import WIRE_VERSION
+from towline.protocol.base import Refusal
+from towline.protocol.levels import LEVEL
+
+Outcome = Literal["unchanged", "started", "restarted", "upgraded", "removed", "not sent"]
+
+
+class Rollout:
+    """Making one checks the change, and changes nothing."""
+
+    def __init__(self, home: Home, visits: dict[str, Visit], tell: Tell) -> None:
+        self._home, self._visits, self._tell = home, visits, tell
+        self._release, self._generation = release_id(), [LEVEL, WIRE_VERSION]
+        self._by_hand = [name for name in home.deployment.sites if name not in visits]
+        self.outcomes: dict[str, Outcome] = dict.fromkeys(self._by_hand, "not sent")
+        self._sent: list[str] = []
+        self._queued: set[str] = set()  # sites whose daemons get the new file only with a batch job that has to start
+        self._found = found = {name: self._inspect(name) for name in visits}
+        releases = {each.applied.release for each in found.values() if each.applied}
+        self._is_stopped = any(each.is_stopped_for_upgrade for each in found.values())
+        self.is_upgrade = self._is_stopped or bool(releases - {self._release})
+        down = [name for name, each in found.items() if not each.is_running or each.has_new_keys]
+        self._order = safe_order(home.deployment, visits, down)
+        self._earlier = self._earlier_home()
+        self._change = Change(self._earlier.deployment, home.deployment)
+        self._health = service.Health()  # before the change
+        self._check()
+        upgrading.keep_release(home, self._release)
+
+    def _inspect(self, name: str) -> Inspected:
+        request = Inspect(hosts=hosts_of(self._home.deployment, name), files=_files_for(self._home, name))
+        found: Inspected = self._visits[name].ask(request, Inspected)
+        if found.applied and found.applied.generation > self._generation:
+            raise Refusal(f"{name} runs a later release, whose data this one cannot open: install that here")
+        return found
+
+    def _earlier_home(self) -> Home:
+        """With this home's credentials, and the file that the coordinators run with. They are the last to change."""
+        known = [self._found[name] for name in reversed(self._order) if self._found[name].file]
+        text = max(known, key=lambda each: each.has_coordinator).file if known else None
+        earlier = Home(Home(self._home.make_private("run")).make_private("earlier"))
+        replace_file(earlier.file, text or self._home.file.read_bytes())
+        if not earlier.credentials.is_symlink():
+            earlier.credentials.symlink_to(Path("..", "..", self._home.credentials.name))
+        return earlier
+
+    def _check(self) -> None:
+        change, accounts = self._change, read_accounts(self._home)
+        if self.is_upgrade and self._by_hand:
+            raise Refusal(
+                f"an upgrade must reach all sites at once, and {', '.join(self._by_hand)} was set up by hand: "
+                "first run `towline add-site SITE --ssh HOST --dir ITS_HOME` with the release that the sites run"
+            )
+        retired = [name for name in change.leaving if name in accounts]
+        with_stores = set(change.leaving).intersection(change.before.storage_sites)
+        losing = {name for name, each in self._found.items() if each.leaves_data} | with_stores.intersection(retired)
+        if problem := next(change.problems(losing, retired, is_upgrade=self.is_upgrade), None):
+            raise Refusal(f"{problem}. Nothing has been changed")
+        leading = (self._found.get(name) for name in coordinating_sites(change.before))
+        has_run = any(each.file for each in self._found.values())
+        if not self.is_upgrade and has_run and any(each is None or each.is_running for each in leading):
+            self._health = service.look(self._earlier)
+        unvisited = change.before.sites.keys() - self._visits.keys()
+        if self._health.absent & unvisited:  # a new leader may not have heard them yet
+            self._health = service.await_sites(self._earlier, unvisited, change.before.timing.lease_s)
+        if self._health.is_led:
+            losing |= with_stores - self._health.without_store  # one that was set up by hand, and still serves
+        elif losing:
+            raise Refusal(
+                f"the edit gives up a store at {', '.join(sorted(losing))}, and no coordinator says whether its data "
+                f"has other copies: {self._health.silence}. First apply the file without that edit. If the store's "
+                f"folder is beyond use, rename it. {IF_GONE}"
+            )
+        self._require_witnesses()
+        if losing:
+            self._tell(f"checking that what is stored at {', '.join(sorted(losing))} has other copies")
+            service.require_other_copies(self._earlier, sorted(losing))
+
+    def _require_witnesses(self) -> None:
+        """A lone coordinator that restarts waits for the stores. Those of the sites that are visited get started."""
+        before, after = self._change.before, self._change.after
+        site = after.coordinators[0].site
+        if self._health.silence or len(after.coordinators) > 1 or site not in self._visits or self._is_current(site):
+            return
+        for name in set(self._by_hand).intersection(after.storage_sites[:MAX_SITES]):
+            doors = [each.public for each in after.sites[name].gateways if each.public]
+            is_second = name not in before.storage_sites and before.copies == 1
+            is_closed = is_second and doors and not self._visits[site].ask(Reach(addresses=doors), list[str])
+            if is_closed or name in self._health.without_store:
+                raise Refusal(
+                    f"the coordinator would restart, and then wait for the store at {name}, which is out of reach. "
+                    f"First start that, by hand or with `towline add-site {name}`, or take {name} out of the file"
+                )
+
+    def run(self, *, hold: bool = True) -> None:
+        if self.is_upgrade:
+            self._upgrade(hold)
+        else:
+            self._edit(hold)
+        paused.resume(self._home, self._home)
+        upgrading.drop_other_releases(self._home, self._release)
+
+    def _edit(self, hold: bool) -> None:
+        before, health = self._health, None
+        try:
+            if hold:
+                self._save_jobs()
+            self._restart_sites()
+            if not self._queued and (not self._by_hand or self._is_served_from_here):
+                health = service.await_sites(self._home, self._visits)
+            if health and not before.silence:  # what was wrong before is no reason to go back
+                service.require_whole(health, self._visits.keys() - before.absent)
+        except Refusal as refusal:
+            raise Refusal(f"{refusal}{self._go_back()}", refusal.code) from None
+        if self._queued:
+            if before.is_led:
+                paused.resume(self._home, self._earlier)
+            raise Refusal(
+                f"the change is not finished, since the daemons' job at {', '.join(sorted(self._queued))} waits in its "
+                "queue. What ran before goes on meanwhile. Run `towline apply` again once that job has started"
+            )
+        if self._by_hand:
+            self._tell(
+                f"nothing was sent to {', '.join(self._by_hand)}. For each, run `towline add-site SITE --ssh HOST`, "
+                "with `--dir ITS_HOME` if it has one. Or `export` it, copy that there and restart its daemons"
+            )
+        if health:
+            service.require_whole(health, self._visits)
+
+    @property
+    def _is_served_from_here(self) -> bool:
+        """Whether the service must work after the edit, although some sites have yet to get it by hand."""
+        is_sent = coordinating_sites(self._change.after).isdisjoint(self._by_hand)
+        return is_sent and not self._health.silence and not self._change.parts_sites
+
+    def _save_jobs(self) -> None:
+        """An edit must still reach a service that is too far down to save anything."""
+        before, health = self._change.before, self._health
+        can_save = not health.silence and len(set(before.storage_sites) - health.without_store) >= before.copies
+        if can_save and (sites := [name for name in self._change.to_vacate if name not in health.without_agent]):
+            self._tell(f"saving and holding the jobs at {', '.join(sites)}")
+            paused.vacate(self._home, self._earlier, sites)
+
+    def _restart_sites(self) -> None:
+        change, restarted = self._change, set[str]()
+        for name in [name for name in self._order if name not in self._sent]:
+            found = self._found[name]
+            if (stops := found.is_running and not self._is_current(name)) and not is_in_batch(change.after, name):
+                if self._queued:
+                    continue
+                if restarted and not self._health.silence and not change.parts_sites:
+                    service.require_stores(self._earlier, restarted)
+            self.update(name)
+            if name in self._queued and stops and not is_in_batch(change.before, name):
+                raise Refusal(
+                    f"the daemons' job at {name} waits in its queue, and the site would be down meanwhile: apply this "
+                    "edit when the queue is free, or name a quicker partition in `daemon_options`"
+                )
+            while name in self._queued and change.parts_sites:  # that job would be cut off until the others follow
+                self.update(name)
+            if name in change.before.sites and not (found.is_running and name in self._health.absent):
+                restarted.add(name)
+
+    def _go_back(self) -> str:
+        """Returns what to say of it, on a new line."""
+        before = self._earlier.deployment
+        if self._earlier.file.read_bytes() == self._home.file.read_bytes():
+            return ""
+        if stuck := [name for name in self._sent if not self._found[name].can_go_back]:
+            return f"\nThe earlier file names a store that is gone from {stuck[0]}. Mend this one, and apply it again"
+        failures = []
+        for name in safe_order(before, self._sent, self._change.added):
+            try:
+                if name in before.sites:
+                    self._send(self._earlier, name)
+                elif name in coordinating_sites(self._change.after):  # nobody else knows of a new site any more
+                    self._visits[name].ask(Stop(leaves_with=self._earlier.file.read_bytes()))
+            except Refusal as refusal:
+                failures.append(str(refusal))
+        try:
+            if not failures and not self._health.silence:
+                sites = (self._visits.keys() & before.sites.keys()) - self._health.absent
+                service.require_whole(service.await_sites(self._earlier, sites), sites)
+                paused.resume(self._home, self._earlier)
+        except (Refusal, OSError) as error:
+            failures.append(str(error))
+        if failures:
+            return f"\nNot all sites could be put back ({failures[0]}): run `towline apply` again, with either file"
+        return f"\nThe edit has been taken back at all sites, but is still in {self._home.file}"
+
+    def update(self, name: str) -> None:
+        self._sent += [name] * (name not in self._sent)
+        if self._send(self._home, name).is_queued:
+            if name not in self._queued:
+                self._tell(f"{name}: a job for its daemons is queued")
+            self._queued.add(name)
+            return
+        self._queued.discard(name)
+        outcome: Outcome = "restarted" if self._found[name].applied else "started"
+        self.outcomes[name] = "upgraded" if self.is_upgrade else "unchanged" if self._is_current(name) else outcome
+        self._tell(f"{name}: {self.outcomes[name]}")
+
+    def _send(self, home: Home, name: str) -> Updated:
+        awaits_vote = self._health.is_led and len(home.deployment.coordinators) > 1
+        request = Update(files=_files_for(home, name), applied=self._wanted(home, name), awaits_vote=awaits_vote)
+        updated: Updated = self._visits[name].ask(request, Updated)
+        for warning in updated.warnings:
+            self._tell(f"{name}: {warning}")
+        return updated
+
+    def _wanted(self, home: Home, name: str) -> Applied:
+        keys = [data for file, data in _files_for(home, name).items() if file.endswith(".pem")]
+        if len(home.deployment.coordinators) > 1 and name in coordinating_sites(home.deployment):
+            # etcd keeps its open connections, so each replica must restart once another's credential is revoked.
+            keys += [file.read_bytes() for file in sorted(home.credentials.glob("coordinator-*.pem"))]
+        digest = blake3(settings_read_at(home.deployment, name) + b"".join(keys)).hexdigest()
+        return Applied(self._release, self._generation, digest)
+
+    def _is_current(self, name: str) -> bool:
+        return self._found[name].applied == self._wanted(self._home, name)
+
+    def _hold_all_jobs(self) -> None:
+        """An interrupted upgrade does so again if the sites still can, since the jobs may have been released."""
+        running = {name for name, each in self._found.items() if each.is_running}
+        before = self._change.before
+        can_save = len(running.intersection(before.storage_sites)) >= before.copies
+        is_led = 2 * sum(each.site in running for each in before.coordinators) > len(before.coordinators)
+        releases = [(each.has_coordinator, each.applied.release) for each in self._found.values() if each.applied]
+        if releases and (not self._is_stopped or (can_save and is_led)):
+            self._tell("saving and holding all jobs for the upgrade")
+            upgrading.hold_jobs(self._home, self._earlier, max(releases)[1])
+
+    def _upgrade(self, hold: bool) -> None:
+        if hold:
+            self._hold_all_jobs()
+        try:
+            for name in self._order:
+                if not (applied := self._found[name].applied) or applied.release != self._release:
+                    self._visits[name].ask(Stop())
+                    self._tell(f"{name}: stopped")
+            for name in self._order:
+                self.update(name)
+            service.require_whole(service.await_sites(self._home, self._visits), self._visits)
+        except Refusal as refusal:
+            raise Refusal(f"{refusal}\nThe upgrade is not finished: run `towline apply` again", refusal.code) from None
+        self.outcomes.update(dict.fromkeys(self._queued, "upgraded"))
+
+
+def _files_for(home: Home, site: str) -> dict[str, bytes]:
+    with tempfile.TemporaryDirectory(dir=home.credentials) as folder:
+        deploy.export_site(home, site, Path(folder))
+        paths = sorted(filter(Path.is_file, Path(folder).rglob("*")))
+        return {str(path.relative_to(folder)): path.read_bytes() for path in paths}
