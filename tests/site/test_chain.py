@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 import pytest
 
-from towline.deploy.chains import start_chains
+from towline.deploy.chains import hand_over, start_chains
 from towline.host.home import Home
 from towline.host.services import services
 from towline.host.turns import Turns
@@ -228,3 +228,38 @@ def test_no_job_is_queued_beside_login_daemons_whose_addresses_the_same_edit_has
         fcntl.flock(pid_file, fcntl.LOCK_UN)
     with pytest.raises(Refusal, match="a job was queued"):  # whoever has that port now is no daemon of this home
         list(start_chains(home, chosen, []))
+
+
+def test_an_edit_queues_one_successor_and_leaves_the_running_job_alone(tmp_path, monkeypatch):
+    listing = [Listed(id="0-first-a", state="running", nodes=1)]
+
+    async def poll(_):
+        return listing
+
+    async def submit(_, number, kind):
+        listing.append(Listed(id=f"{number}-{kind}-b", state="queued", nodes=1))
+        return listing[-1].id
+
+    async def listens(*_):
+        return False
+
+    monkeypatch.setattr(Jobs, "poll", poll)
+    monkeypatch.setattr(Jobs, "submit", submit)
+    monkeypatch.delattr(Jobs, "cancel")
+    monkeypatch.setattr("towline.net.sockets.listens", listens)
+    monkeypatch.setattr("towline.deploy.chains._QUEUED_FOR_S", 0)
+    take(turns := turns_in(tmp_path), "0-first-a")
+    turns.wanted.touch()
+    turns.started_with.write_text("what the running job has read")
+    for _ in range(2):
+        hand_over(turns)
+    assert [job.id for job in listing] == ["0-first-a", "1-first-b"]
+    assert turns.wanted.exists() and turns.started_with.read_text() == "what the running job has read"
+
+
+def test_down_stay_on_one_login_node_keeps_the_others_from_queueing_the_daemons(tmp_path, monkeypatch):
+    monkeypatch.delattr(Jobs, "poll")
+    home = turns_in(tmp_path).home
+    (tmp_path / "run/stay-down-another-login-node").touch()
+    with pytest.raises(Refusal, match="up --resume"):
+        list(start_chains(home, [each for each in services(home.deployment) if each.site == "west"], []))

@@ -237,12 +237,7 @@ class Rollout:
         return updated
 
     def _wanted(self, home: Home, name: str) -> Applied:
-        keys = [data for file, data in _files_for(home, name).items() if file.endswith(".pem")]
-        if len(home.deployment.coordinators) > 1 and name in coordinating_sites(home.deployment):
-            # etcd keeps its open connections, so each replica must restart once another's credential is revoked.
-            keys += [file.read_bytes() for file in sorted(home.credentials.glob("coordinator-*.pem"))]
-        digest = blake3(settings_read_at(home.deployment, name) + b"".join(keys)).hexdigest()
-        return Applied(self._release, self._generation, digest)
+        return Applied(self._release, self._generation, settings_digest(home, name))
 
     def _is_current(self, name: str) -> bool:
         return self._found[name].applied == self._wanted(self._home, name)
@@ -272,6 +267,15 @@ class Rollout:
         except Refusal as refusal:
             raise Refusal(f"{refusal}\nThe upgrade is not finished: run `towline apply` again", refusal.code) from None
         self.outcomes.update(dict.fromkeys(self._queued, "upgraded"))
+
+
+def settings_digest(home: Home, site: str) -> str:
+    """It changes whenever that site's daemons must restart."""
+    keys = [data for file, data in _files_for(home, site).items() if file.endswith(".pem")]
+    if len(home.deployment.coordinators) > 1 and site in coordinating_sites(home.deployment):
+        # etcd keeps its open connections, so each replica must restart once another's credential is revoked.
+        keys += [file.read_bytes() for file in sorted(home.credentials.glob("coordinator-*.pem"))]
+    return blake3(settings_read_at(home.deployment, site) + b"".join(keys)).hexdigest()
 
 
 def _files_for(home: Home, site: str) -> dict[str, bytes]:

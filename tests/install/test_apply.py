@@ -1,0 +1,188 @@
+"""`apply` with real daemons: what it refuses, and what is left when it fails or is killed. Nothing is installed."""
+
+import contextlib
+import random
+import shlex
+import socket
+import sys
+
+import pytest
+
+from tests.support.command import Command
+from tests.support.local_sites import LocalSites
+from towline import admin
+from towline.admin import rollout, visit
+from towline.admin.accounts import read_accounts, write_accounts
+from towline.admin.requests import Stop, Update, Updated
+from towline.host import supervisor
+from towline.host.home import Home
+from towline.net.sockets import split_address
+from towline.protocol.base import Refusal
+
+pytestmark = pytest.mark.timeout(900)
+
+
+@pytest.fixture
+def start(tmp_path, monkeypatch):
+    def install(_, site, *__):
+        (folder := tmp_path / f"site-{site}").mkdir(exist_ok=True)
+        command = shlex.join(["env", f"TOWLINE_HOME={folder}", sys.executable])
+        (folder / "python").write_text(f'#!/bin/sh\nexec {command} "$@"\n')
+        (folder / "python").chmod(0o755)
+        return folder
+
+    def start(names):
+        (tmp_path / "work").mkdir()
+        sites = stack.enter_context(LocalSites(Command(tmp_path / "admin", tmp_path / "work"), names))
+        write_accounts(Home(sites.towline.home), dict.fromkeys(names, admin.Account()))
+        apply(sites)
+        return sites
+
+    monkeypatch.setattr(visit, "install", install)
+    with contextlib.ExitStack() as stack:
+        yield start
+
+
+def apply(sites):
+    return admin.apply(sites.towline.home, tell=print)
+
+
+@contextlib.contextmanager
+def instead_of_steps(act):
+    """`act` gets the site of each request that changes one, and a function that carries the request out."""
+    ask = visit.Visit.ask
+
+    def intercept(self, request, shape=None):
+        if isinstance(request, Update | Stop):
+            return act(self.site, lambda: ask(self, request, shape))
+        return ask(self, request, shape)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(visit.Visit, "ask", intercept)
+        yield
+
+
+def fault_at(step, error):
+    """A refusal comes in place of that step, and a kill just after it."""
+    steps = []
+
+    def act(site, carry_out):
+        steps.append(site)
+        if len(steps) != step + 1:
+            return carry_out()
+        if error is KeyboardInterrupt:
+            carry_out()
+        raise error("a fault")
+
+    return instead_of_steps(act)
+
+
+def new_store(sites, settings):
+    settings["sites"]["b"]["stores"][0]["path"] = "project"
+
+
+def retired_site(sites, settings):
+    del settings["sites"]["b"]
+
+
+def moved_coordinator(sites, settings):
+    settings["coordinators"][0].update(site="c", address=sites.address())
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_fault_at_any_step_loses_nothing_and_either_file_can_be_applied_next(start, seed):
+    draw, sites = random.Random(seed), start("abc")
+    sites.start_jobs("b", "c")
+    work, old = sites.work_so_far(), sites.text()
+    with sites.editing() as settings:
+        [new_store, retired_site, moved_coordinator][seed % 3](sites, settings)
+
+    with (
+        fault_at(draw.randrange(len(settings["sites"])), Refusal),
+        pytest.raises(Refusal, match="taken back at all sites"),
+    ):
+        apply(sites)
+    assert {sites.home(name).file.read_text() for name in "abc"} == {old} and all(sites.pids().values())
+    with fault_at(draw.randrange(3), KeyboardInterrupt), pytest.raises(KeyboardInterrupt):
+        apply(sites)
+
+    sites.file.write_text(draw.choice([old, sites.text()]))
+    names = Home(sites.towline.home).deployment.sites
+    assert "not sent" not in apply(sites).values()
+    assert {sites.home(name).file.read_text() for name in names} == {sites.text()}
+    assert [name for name in "abc" if supervisor.running_pid(sites.home(name))] == list(names)
+    assert list(read_accounts(Home(sites.towline.home))) == list(names)
+    sites.finish_jobs(work)
+
+
+def test_unsafe_edits_stop_nothing_and_the_remedy_works(start):
+    sites = start("ab")
+    sites.start_jobs()
+    work, old, pids = sites.work_so_far(), sites.text(), sites.pids()
+
+    with sites.editing() as settings:
+        settings["sites"]["a"]["stores"][0]["address"] = taken = sites.address()
+    with socket.create_server(split_address(taken)), pytest.raises(Refusal, match="cannot listen"):
+        apply(sites)
+    sites.file.write_text(old.replace('/store"', '/project"'))
+    with pytest.raises(Refusal, match=r"job 1, 2.*one site at a time"):
+        apply(sites)
+    assert sites.pids() == pids
+
+    sites.file.write_text(old)
+    for name in "ab":
+        sites.file.write_text(sites.text().replace(f'{name}/store"', f'{name}/project"'))
+        apply(sites)
+    sites.finish_jobs(work)
+
+
+def test_a_site_that_is_gone_can_be_removed_and_the_only_store_moves_only_with_its_folder(start):
+    sites = start("ab")
+    sites.towline("submit", "-n", 1, "--", "echo", "result")
+    sites.towline("wait", 1)
+    supervisor.stop(sites.home("b"))
+    supervisor.stop(home := sites.home("a"))
+    with sites.editing() as settings:
+        retired_site(sites, settings)
+    with pytest.raises(Refusal, match=r"take it out of accounts\.toml"):
+        apply(sites)
+    write_accounts(Home(sites.towline.home), {"a": admin.Account()})
+    apply(sites)
+
+    sites.file.write_text(sites.text().replace("state/a/store", "project"))
+    with pytest.raises(Refusal, match="leave a link"):
+        apply(sites)
+    (at_site := Command(home.path, sites.towline.cwd))("down", "--stay")
+    home.resolve("state/a/store").symlink_to(home.resolve("state/a/store").rename(home.resolve("project")))
+    at_site("up", "--resume")
+    assert apply(sites) == {"a": "restarted"}
+    assert sites.towline("logs", 1).stdout == "result\n"
+
+
+def test_the_coordinator_runs_on_while_a_sites_daemons_are_queued(start):
+    sites = start("ab")
+    pids = sites.pids()
+    with sites.editing() as settings:
+        settings["sites"]["b"]["node_limit"] = 2
+    queued = Updated(is_queued=True, warnings=[])
+    with (
+        instead_of_steps(lambda site, carry_out: queued if site == "b" else carry_out()),
+        pytest.raises(Refusal, match="waits in its queue"),
+    ):
+        apply(sites)
+    assert sites.pids() == pids
+
+
+def test_an_upgrade_saves_the_jobs_although_an_earlier_one_never_finished(start, monkeypatch):
+    sites = start("a")
+    sites.start_jobs()
+    work = sites.work_so_far()
+    (sites.towline.home / "upgrade.json").write_text('{"held": ["2"], "has_begun_to_stop": true}')
+    monkeypatch.setattr(rollout, "release_id", lambda: "next")
+    with fault_at(0, Refusal), pytest.raises(Refusal, match="not finished"):
+        apply(sites)
+    assert sites.job(2)["held"]
+    with fault_at(0, KeyboardInterrupt), pytest.raises(KeyboardInterrupt):
+        apply(sites)
+    assert apply(sites) == {"a": "upgraded"}
+    sites.finish_jobs(work)
