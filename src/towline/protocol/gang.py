@@ -66,11 +66,20 @@ class Collect(Message):
     drains: bool  # all that is in the pipes is wanted at once, since the ranks are parked or dead
 
 
+class FilesStamp(Record):
+    """All changes to the job's files that a node's processes can have seen, as in native/files/stamp.h."""
+
+    node: int
+    changes: int  # that the node has made
+    batches: int  # of all nodes' changes, that it has begun to apply
+
+
 class Collected(Record):
     first: int  # the number of the first piece
     pieces: list[Piece]
     has_more: bool
     read_to: dict[int, int]  # as in `Begin`, for those of the node's processes that have not ended
+    stamp: FilesStamp | None = None  # the launcher gets the pieces only once its node has these changes
 
 
 class Feed(Message):
@@ -82,6 +91,7 @@ class Feed(Message):
     is_last: bool
     since: int
     wait_s: float = 0.0
+    stamp: FilesStamp | None = None
 
 
 class SignalStep(Message):
@@ -90,6 +100,7 @@ class SignalStep(Message):
     step: int
     index: int
     number: int
+    stamp: FilesStamp | None = None
 
 
 class Kill(Message):

@@ -74,6 +74,7 @@ from towline.pilot.files.tracing.raw_paths import Finder, RawPaths
 from towline.pilot.files.tracing.tracer import Tracer
 from towline.pilot.files.tracing.unobserved import is_code
 from towline.protocol.base import Digest
+from towline.protocol.gang import FilesStamp
 from towline.protocol.levels import Since
 from towline.store.paged.names import is_input
 from towline.store.tree import Entry
@@ -377,6 +378,15 @@ class Workspace:
     async def flush(self) -> None:
         """Returns once every node sees all that was done on this one."""
         await self._exchange.settle()
+
+    def stamp(self) -> FilesStamp:
+        """To go with whatever a process here tells one on another node, other than through MPI."""
+        return self._exchange.stamp()
+
+    async def await_stamp(self, stamp: FilesStamp | None) -> None:
+        """Returns once this node has every change that the stamp's sender could have seen."""
+        if stamp:
+            await self._exchange.await_stamp(stamp)
 
     def forget_stored(self) -> None:
         """Before a cut that must not build on this incarnation's earlier ones."""

@@ -307,7 +307,8 @@ class LaunchedSteps:
         return limit_s - ran_s, Failure(text=text, exit_status=request.limit_status)
 
     async def _signal_ranks(self, live: _Live, number: int) -> None:
-        await self._ask_nodes(live, gang.SignalStep(step=live.saved.number, number=number, index=live.signals_sent))
+        step, stamp = live.saved.number, self._gang.own.files.stamp()
+        await self._ask_nodes(live, gang.SignalStep(step=step, number=number, index=live.signals_sent, stamp=stamp))
         live.signals_sent += 1
 
     async def _run(self, live: _Live, step: Step) -> None:
@@ -372,6 +373,7 @@ class LaunchedSteps:
         """A cut drains a node while the relay is asking too, so both may be given the same pieces."""
         request = gang.Collect(step=step.number, since=live.collected[node], wait_s=_LONG_POLL_S, drains=drains)
         answer: gang.Collected = await self._gang.ask(node, request, gang.Collected)
+        await self._gang.own.files.await_stamp(answer.stamp)
         fresh = answer.pieces[live.collected[node] - answer.first :]
         live.collected[node] += len(fresh)
         assert live.outlets
@@ -411,6 +413,7 @@ class LaunchedSteps:
             data = stdin.data[sent_to - stdin.offset :][:_FEED_BYTES]
             is_last = stdin.has_ended and sent_to + len(data) == stdin.end
             request = gang.Feed(step=step.number, offset=sent_to, data=data, is_last=is_last, since=stdin.offset)
+            request.stamp = self._gang.own.files.stamp()
             request.wait_s = 0.0 if data or is_last else _LONG_POLL_S
             stdin.note_progress(live.processes[node], await self._gang.ask(node, request, dict[int, int]))
             sent_to += len(data)

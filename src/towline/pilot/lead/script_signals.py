@@ -29,4 +29,5 @@ async def keep_script_time(nodes: Gang, cutter: Cutter) -> None:
                 if (due := state.signals.pop(0)).to_script:
                     nodes.own.signal_script(due.number)
                 else:
+                    await nodes.own.files.flush()  # so that the ranks see what the script wrote before it
                     await nodes.ask_all(SignalRanks(key=f"script {next(serials)}", number=due.number), bool)

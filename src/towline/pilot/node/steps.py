@@ -122,10 +122,14 @@ class NodeSteps:
             raise Refusal("the step has ended", gang.PASSING)
         match request:
             case gang.Collect():
-                return await each.pipes.collect(request)
+                collected = await each.pipes.collect(request)
+                collected.stamp = self._files.stamp() if collected.pieces else None
+                return collected
             case gang.Feed():
+                await self._files.await_stamp(request.stamp)
                 return await each.pipes.feed(request)
             case gang.SignalStep(index=index, number=number):
+                await self._files.await_stamp(request.stamp)
                 return await self._once(request.step, index, lambda each: self._signal(each, number))
             case gang.Kill():
                 return await self._once(request.step, "kill", self._kill)

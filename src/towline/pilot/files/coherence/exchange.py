@@ -30,6 +30,7 @@ from towline.pilot.files.replica.changes import (
 from towline.pilot.files.replica.file_table import NO_SLOT, Doorbell
 from towline.pilot.files.replica.replica import Preserve, Replica
 from towline.pilot.files.replica.staging import Staged, Stager
+from towline.protocol.gang import FilesStamp
 
 MOST_EAGER_NODES = 8  # in a wider job, most nodes never use a given file, so it is not sent or made for them unasked
 _PURPOSE = "files"
@@ -65,7 +66,7 @@ class Exchange:
         self._header.node = self.node
         self._unsettled: deque[int] = deque()  # the size of each batch
         self._sent = self._count_sent = self._unsettled_bytes = 0
-        self._progress = Wakeup()
+        self._progress, self._applied = Wakeup(), Wakeup()
         self._wires: dict[int, Wire] = {}
         self._relay = Relay(context.tree, self.node, context.launch.incarnation.epoch, self._send_to, self._receive)
         self._room_bytes = min(_MAX_UNSETTLED_BYTES, _MAX_UNSETTLED_BYTES_OF_ALL // self.nodes)
@@ -179,7 +180,17 @@ class Exchange:
         if self._unfetched.overlaps(file_id, start, end):
             await self.round_trip()
 
+    def stamp(self) -> FilesStamp:
+        return FilesStamp(node=self.node, changes=self._header.changes, batches=self._header.batches_begun)
+
     # Inwards.
+
+    async def await_stamp(self, stamp: FilesStamp) -> None:
+        header = self._header
+        if stamp.node != self.node:
+            await self._applied.until(
+                lambda: header.changes_applied[stamp.node] >= stamp.changes and header.batches_applied >= stamp.batches
+            )
 
     async def _read_inbox(self) -> None:
         header, reported, is_awaited = self._header, 0, False  # nobody waits for a report of this node's own batches
@@ -206,6 +217,7 @@ class Exchange:
                     await self._on_change(Dropped(file_id), note.origin)
                 header.changes_applied[note.origin] = note.count
                 header.batches_applied += 1
+                self._applied.notify()
                 self._replica.early_bytes.release()
                 if self._replica.outbox:  # applying the batch has drained this node's log
                     self.ring()
