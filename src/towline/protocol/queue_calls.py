@@ -10,6 +10,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from towline.protocol.base import Record
 from towline.protocol.jobs import JobSpec
@@ -17,6 +18,7 @@ from towline.protocol.queue_job import EarlySignal
 
 CALLER = "caller"  # stands for the calling job in `follows`, since a rerun has another id
 MOST_CALLS, MOST_CALLS_BYTES = 999, 256 << 10  # of one job, when packed
+_CALLS_COMPARED = 8  # a driver may alternate between a few scripts
 _FIRST_ALIAS = 10**9
 _MOST_UNPACKED_BYTES = 1 << 20
 
@@ -25,6 +27,7 @@ class SubmitCall(Record):
     spec: JobSpec  # its `needs` are still empty, and its queue's `follows` has ids as the script wrote them
     members: list[int] = []
     is_singleton: bool = False
+    script_in: int | None = None  # the index of the earlier call that holds its script for it, when packed
 
     @property
     def alias(self) -> str:
@@ -77,12 +80,30 @@ def is_alias(word: str) -> bool:
 
 def pack(call: SubmitCall | Withdrawal, earlier: Sequence[bytes]) -> bytes:
     """A script's calls are much alike, so each is compressed against the first."""
+    if isinstance(call, SubmitCall):
+        call = _sharing_script(call, earlier)
     packer = zlib.compressobj(zdict=_bytes_of(earlier, 0) if earlier else b"")
     return packer.compress(msgspec.msgpack.encode(call)) + packer.flush()
 
 
 def unpack(calls: Sequence[bytes], index: int) -> SubmitCall | Withdrawal:
-    return _DECODER.decode(_bytes_of(calls, index))
+    call = _DECODER.decode(_bytes_of(calls, index))
+    if isinstance(call, SubmitCall) and call.spec.queue and call.script_in is not None:
+        holder = _DECODER.decode(_bytes_of(calls, call.script_in))
+        assert isinstance(holder, SubmitCall) and holder.spec.queue
+        call.spec.queue.script = holder.spec.queue.script
+    return call
+
+
+def _sharing_script(call: SubmitCall, earlier: Sequence[bytes]) -> SubmitCall:
+    """zlib looks back only 32 KiB, so it would store a longer script anew for each call."""
+    queue = call.spec.queue
+    for index in reversed(range(len(earlier))[-_CALLS_COMPARED:]):
+        other = unpack(earlier, index)
+        if queue and isinstance(other, SubmitCall) and other.spec.queue and other.spec.queue.script == queue.script:
+            holder = index if other.script_in is None else other.script_in
+            return replace(call, spec=replace(call.spec, queue=replace(queue, script=b"")), script_in=holder)
+    return call
 
 
 def submissions_in(calls: Sequence[bytes]) -> tuple[dict[int, SubmitCall], set[int]]:
