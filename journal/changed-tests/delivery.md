@@ -1,9 +1,12 @@
-# Tests that changed with delivery and following
+# Tests that changed with the record of namings, and with seals
 
-The verdicts are model-labelled, by a model that did not write the changes.
+[../delivery-records-and-seals.md](../delivery-records-and-seals.md) gives the reasons.
 
-| Test | Change | Verdict |
+| Test | Before | Now |
 |---|---|---|
-| `tests/promises/checker.py` | An output need not stay durable once a slimmer one has replaced it, before the job is shown as ended | Right for a delivery: the new root is audited in its turn, and the fetched bytes are still compared. But it excused any job, any number of times. It is now a breach unless the job delivers, and happens once. |
-| `tests/promises/campaign.py`, `workload.py`, `test_campaigns.py` | Additions only | As strict |
-| `tests/client/played.py` | `fetch` takes `interim`, which is off by default | As strict |
+| `test_a_crash_or_a_full_disk_at_any_call_loses_and_repeats_nothing` in `tests/store/test_delivery.py` | A file that the user took after the crash never came again. | It never comes again if its naming was recorded, and must come again otherwise. That differs at 5 of the 32 points. A new test beside it demands one arrival at every point if the file stays. |
+| Two other crash tests there | 12 and 28 points | 20 and 48, since a round makes more calls. |
+| `tests/promises/delivering_rules.py`, repeats | No version arrives twice. | The same, unless the user took the file and a store's process ended within 5 s of its first arrival and before its second. |
+| The same file, strays | A completed job leaves only its files. | It may also leave `.towline-delivery/*/ledger` and `earlier-jobs/pieces/*`. Drafts and its own kept pieces are still breaches. |
+| `tests/end_to_end/test_delivery.py` | The destination holds exactly the job's files. | Exactly those and the ledger. After the rerun that appends to a file, it also holds exactly the first try's piece, and the first try must still read it. |
+| `test_an_unconfirmed_rerun_gives_advice_that_can_be_followed` in `tests/coordinator/test_repeats.py` | An admin asked for the rerun. | The job's user does, since an admin is now refused. The assertions are the same. |

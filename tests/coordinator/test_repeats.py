@@ -31,7 +31,7 @@ def test_an_unconfirmed_rerun_gives_advice_that_can_be_followed(monkeypatch):
     monkeypatch.setattr(Leader, "replicated", give_up)
     monkeypatch.setattr(replica, "_tells_of_a_promise", lambda *_: True)
     with pytest.raises(Refusal, match="look in `towline status`") as refused:
-        scene.ask(api.Rerun(key="k", ids=[job]))
+        scene.ask(api.Rerun(key="k", ids=[job]), scene.users[0].identity)
     assert "--key" not in str(refused.value)
 
 

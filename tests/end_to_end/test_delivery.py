@@ -160,6 +160,20 @@ def test_what_is_open_read_back_or_taken_stays_in_the_stores(client, tmp_path):
     assert b"".join(client.logs(late[0])) == b"plain\nopen\n"
 
 
+def test_what_a_waiting_job_takes_through_links_stays_in_the_stores(client, tmp_path):
+    job, command = Puppet(client, tmp_path), ["cat", "next.soft", "next.hard", "next.folder/3"]
+    client.hold(
+        heir := client.submit(Job(ranks=1, command=command, input=tmp_path / "in", input_from=f"{job.id}:next.*"))
+    )
+    job.do(
+        "mkdir hist.d; echo 1 > hist.1; echo 2 > hist.2; echo 3 > hist.d/3; echo 4 > hist.4;"
+        " ln -s hist.1 next.soft; ln hist.2 next.hard; ln -s hist.d next.folder"
+    )
+    job.drop("hist.4"), job.finish(), job.there.rename(tmp_path / "tape")
+    client.release(heir), client.wait(heir, 120)
+    assert b"".join(client.logs(heir[0])) == b"1\n2\n3\n"
+
+
 def test_a_dropped_file_that_the_user_has_taken_fails_only_its_readers(lab, client, tmp_path):
     (tmp_path / "in").mkdir()
     source = b"#include <stdio.h>\nint main(int n, char **v) { return getc(fopen(v[1], \"r\")) != '2'; }"
@@ -251,6 +265,19 @@ def test_a_rerun_delivers_again_what_the_user_has_cleared_away(client, tmp_path)
     [job.id], job.steps = client.rerun(job.id), 0
     job.do("cat data > hist.1")
     assert job.finish() == arrived(job.there) == {"hist.1": DATA}
+
+
+def test_a_job_under_a_removed_jobs_key_does_not_replace_its_files(lab, client, tmp_path):
+    def submit(script):
+        words = "submit", "-n", 1, "--key", "gyre", "--deliver", f"hist.*:west:{tmp_path}/there"
+        return lab.towline(*words, "--", "sh", "-c", script, cwd=tmp_path / "in").stdout.strip()
+
+    (tmp_path / "in").mkdir()
+    client.wait(first := submit("echo first > hist.1; exit 1"), 200)
+    wait_until(lambda: lab.towline("remove", first, check=False).returncode == 0)
+    second = submit("echo second > hist.1")
+    wait_until(lambda: (job := client.status(second)).state == "completed" or "in the way" in (job.reason or ""), 200)
+    assert (tmp_path / "there/hist.1").read_text() == "first\n"
 
 
 LEG = """#!/bin/bash

@@ -10,6 +10,8 @@ import pytest
 from tests.store.test_delivery import dropped, failing_from, site  # noqa: F401
 from tests.store.test_delivery_meddling import deliver_and_drop, read
 from towline.store.in_place import PIECE_BYTES
+from towline.store.server.checked_batches import framed, read_batches
+from towline.store.server.delivery.copies import hashed_name
 from towline.store.tree import Directory, SubmitterPaths, Tree
 
 # ruff: noqa: F811
@@ -128,6 +130,38 @@ async def test_an_ordinary_input_is_replaced_only_where_it_was_delivered_and_sub
     inputs = Tree([old], SubmitterPaths(bytes(site.root / folder), bytes(site.root / folder)))
     await site.deliver([await site.file("a.nc", b"two")], owner="next", given=inputs)
     assert site.arrived() == {"a.nc": b"two" if was_delivered and folder == "there" else b"one"}
+
+
+def write_ledger_of_version_1(site):
+    """It had one entry for each version, which was made before the draft got its name."""
+    folder = (site.there / ".towline-delivery/one.a").rename(site.there / ".towline-delivery/one")
+    with (folder / "ledger").open("rb") as file:
+        entries = [each for data in read_batches(file) for each in msgspec.msgpack.decode(data)["entries"]]
+    stamps, old = {}, []
+    for path, stamp, *rest in (each[:6] for each in entries if "named" in each):
+        old.append([path, stamp, *rest, stamps.get(path), b""])
+        stamps[path] = stamp
+    (folder / "ledger").write_bytes(framed(msgspec.msgpack.encode({"version": 1, "job": 1, "entries": old})))
+    return {each[0].decode(): folder / "drafts" / hashed_name(each[0], each[4][0]).decode() for each in old}
+
+
+async def test_a_ledger_of_version_1_goes_on_from_a_crash_between_its_entries_and_their_names(site):
+    files = [await site.file(f"{name}.nc", b"first") for name in ("archived", "shared", "replaced")]
+    await site.deliver(files)
+    files[2:] = await site.file("replaced.nc", b"second"), await site.file("new.nc", b"new")
+    await site.deliver(files)
+    drafts = write_ledger_of_version_1(site)
+    for name in ("replaced.nc", "new.nc"):
+        (site.there / name).rename(drafts[name])
+    (site.there / "replaced.nc").write_bytes(b"first"), (site.there / "archived.nc").unlink()
+    (
+        (marks := site.there / ".towline-delivery/shared").mkdir(),
+        (marks / hashed_name(b"shared.nc", b"").decode()).touch(),
+    )
+    result, offer = await site.deliver(files)
+    assert len(offer) == 4 and site.arrived() == {"shared.nc": b"first", "replaced.nc": b"second", "new.nc": b"new"}
+    result, offer = await site.deliver([await site.file("shared.nc", b"second")])
+    assert "in the way" in result.problem
 
 
 @dataclass

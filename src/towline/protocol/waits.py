@@ -100,6 +100,16 @@ class OutputNotDurable(Cause, frozen=True):
 
 
 # Why a job must not be placed now, however many slots are free.
+class AwaitsDelivery(Cause, frozen=True):
+    problem: str | None
+    other_job: JobId | None = None  # if the files are those of another member, or of a job with the same destination
+
+    def __str__(self) -> str:
+        files = f"the files of job {self.other_job}" if self.other_job else "its files"
+        words = f"its ranks wait until more of {files} have been delivered, since the stores are filling up"
+        return f"{words}: {self.problem}" if self.problem else words
+
+
 Obstacle = (
     Held
     | AwaitsJobs
@@ -109,6 +119,7 @@ Obstacle = (
     | Throttled
     | AwaitsEpochs
     | AwaitsRoom
+    | AwaitsDelivery
     | AwaitsCopy
     | DataOutOfReach
     | DataSought
@@ -224,14 +235,6 @@ class NotDelivered(Cause, frozen=True):
         return f"the stores keep the files that cannot be delivered yet: {self.problem}{remedy}"
 
 
-class AwaitsDelivery(Cause, frozen=True):
-    problem: str | None
-
-    def __str__(self) -> str:
-        words = "its ranks wait until more of its files have been delivered, since the stores are filling up"
-        return f"{words}: {self.problem}" if self.problem else words
-
-
 class Withheld(Cause, frozen=True):
     words = "its newest state is not shown until the store of another site has recorded it"
 
@@ -255,7 +258,6 @@ Wait = (
     | EventAwaitsCheckpoint
     | Delivering
     | NotDelivered
-    | AwaitsDelivery
     | Withheld
 )
 

@@ -4,9 +4,13 @@ A job that has ended is shown as ended only once its last files have been delive
 that has been tried. For a completed job, two steps lie between:
 
 1. Its output is replaced by one that names the delivered files by their places, so that their chunks can go.
-2. The destinations clear their lists up.
+2. The destinations shorten their lists, and delete the replaced data that nothing names any more.
 
 Both only save room, so they are given up after `patience_s`. Every step may be repeated, as it is by a new leader.
+
+A destination destroys a version only if no root can name it. Each round lists the job's own roots. Its addresses reach
+others only when it lends a checkpoint or ends, and each round counts those times, so that the destination can seal what
+it has. A missing checkpoint counts too, since it cannot be read now, and may come back.
 """
 
 from dataclasses import dataclass
@@ -15,12 +19,12 @@ from towline.coordinator.state.context import Context, Stopwatch
 from towline.coordinator.state.dependencies import Dependencies
 from towline.coordinator.state.instructions import DeliverFiles, SlimOutput
 from towline.coordinator.state.machine import events
-from towline.coordinator.state.records import Job
+from towline.coordinator.state.records import DeliveryRecord, Job
 from towline.coordinator.state.replication import Copying, Replication
 from towline.coordinator.state.retention import Retention
 from towline.protocol.base import Digest, JobId
 from towline.protocol.delivery import Delivered, Round, Target, owner_of, targets_of
-from towline.protocol.jobs import Stored
+from towline.protocol.jobs import JobSpec, Stored
 from towline.store.api import StoreError
 
 _MOST_PROBLEM_CHARS = 1000
@@ -35,7 +39,8 @@ class _Progress:
     finishing: Stopwatch
     ticket: int | None = None  # of the instruction that is under way
     begun: Digest | None = None  # the root of the newest round
-    done: Digest | None = None  # and of the newest that has ended, perhaps with a problem
+    begun_at_s: float = 0.0
+    done: Digest | None = None  # that of the newest which has ended, perhaps with a problem
     has_written: bool = False  # in that round
     retry_at_s: float = 0.0
     retry_gap_s: float = 0.0
@@ -49,6 +54,15 @@ def _newest_root(job: Job) -> Digest | None:
 
 def _hold_of(job: JobId) -> str:
     return f"output of {job}"
+
+
+def first_record(context: Context, job: Job, spec: JobSpec) -> DeliveryRecord:
+    """For a new job. Its key may have been used before, and so may its id, in other records or before a restore."""
+    tables, owner = context.tables, owner_of(f"{job.submission} {job.id} {job.submitted_at}", spec.member)
+    needed = (
+        tables.jobs[name].delivery for name in spec.needs if name in tables.jobs and tables.specs[name].deliveries
+    )
+    return DeliveryRecord(owner=owner, follows_unlisted=any(each.follows_unlisted or not each.owner for each in needed))
 
 
 class Deliveries:
@@ -75,8 +89,15 @@ class Deliveries:
         progress = self._progress.get(job.id)
         return bool(progress and (progress.ticket or (job.delivery.problem and not progress.has_written)))
 
+    def is_stuck(self, job: Job) -> bool:
+        """Whether it is behind for more than the usual time of a round."""
+        if not self.is_behind(job):
+            return False
+        is_slow = self._context.now_s - self._progress[job.id].begun_at_s > self._context.timing.patience_s
+        return is_slow or job.delivery.problem is not None
+
     def owner(self, job: Job) -> str:
-        return owner_of(job.origin, self._context.tables.specs[job.id].member)
+        return job.delivery.owner or owner_of(job.origin, self._context.tables.specs[job.id].member)
 
     def droppable(self, job: Job) -> Digest | None:
         """None while a round for work that has been lost may yet replace files."""
@@ -95,7 +116,12 @@ class Deliveries:
         progress = self._progress[job.id] = self._progress.get(job.id) or _Progress(Stopwatch(context))
         is_delivered = job.delivery.stage == "slim" or (progress.done == root and job.delivery.problem is None)
         is_overdue = progress.finishing.look(holds=is_delivered and bool(job.outcome)) > context.timing.patience_s
-        if job.outcome == "completed" and is_overdue and is_delivered:
+        was_tried = job.delivery.stage == "open" and progress.done == progress.begun == root
+        if was_tried and job.outcome in ("failed", "cancelled"):
+            self._end(job, events.DeliveryOver())
+        elif was_tried and job.outcome and job.delivery.is_cancelled and job.delivery.problem:
+            self._end(job, events.DeliveryGivenUp())
+        elif job.outcome == "completed" and is_overdue and is_delivered:
             self._skip_step(job, progress)
         elif progress.copying:
             self._follow_copy(job, progress, progress.copying)
@@ -110,14 +136,18 @@ class Deliveries:
         return targets_of(self._context.tables.specs[job.id].deliveries, self.owner(job), job.id, job.user)
 
     def _begin_round(self, job: Job, progress: _Progress, root: Digest) -> None:
-        lent = filter(self._replication.holders, job.lent)  # the branches may yet read what those name by its place
-        roots = list(map(self._replication.stored, dict.fromkeys([root, *(each.root for each in job.kept), *lent])))
+        tables, record = self._context.tables, job.delivery
+        pinned = (pin.root for pin in tables.pins.values() if pin.job == job.id)
+        roots = list(map(self._replication.stored, dict.fromkeys([root, *(each.root for each in job.kept), *pinned])))
         progress.ticket = ticket = self._context.new_ticket()
-        progress.begun, closes = root, job.delivery.stage == "slim"
-        spec = self._context.tables.specs[job.id]
+        progress.begun, progress.begun_at_s = root, self._context.now_s
+        spec, closes = tables.specs[job.id], record.stage == "slim"
         targets, inputs = self._targets(job), self._replication.stored(spec.inputs)
         rounds = [Round(target=target, ticket=ticket, roots=roots, inputs=inputs, closes=closes) for target in targets]
         for each in rounds:
+            each.seals = record.seals + (record.stage == "shown")
+            each.has_other_users = tables.meta.is_shared
+            each.follows_unlisted = record.follows_unlisted or not record.owner
             each.other_destinations = [(other.site, other.directory) for other in targets if other is not each.target]
             if spec.submitted_inputs and (spec.input_from or spec.queue):
                 each.given = "all" if spec.queue else "listed"
@@ -147,17 +177,15 @@ class Deliveries:
             progress.retry_at_s = progress.retry_gap_s = 0.0
         if job.delivery.stage == "slim":
             if not problem:
-                self._end(job)
+                self._end(job, events.DeliveryOver())
             return
         assert progress.begun
         files, size_bytes = sum(each.written_files for each in results), sum(each.written_bytes for each in results)
         progress.done, progress.has_written = progress.begun, files > 0
         context.apply(job, events.FilesDelivered(progress.begun, problem, files, size_bytes))
-        if job.outcome in ("failed", "cancelled") and progress.done == _newest_root(job):
-            self._end(job)
 
-    def _end(self, job: Job) -> None:
-        if self._context.apply(job, events.DeliveryOver()):
+    def _end(self, job: Job, event: events.DeliveryOver | events.DeliveryGivenUp) -> None:
+        if self._context.apply(job, event):
             self._context.promise(job.id)
 
     def _slim(self, job: Job, progress: _Progress, root: Digest) -> None:
@@ -197,7 +225,7 @@ class Deliveries:
         progress.ticket = None
         progress.finishing.reset()
         if not self._context.apply(job, events.OutputSlimmed(None)):
-            self._end(job)
+            self._end(job, events.DeliveryOver())
 
     def _end_copy(self, name: JobId, progress: _Progress) -> None:
         if progress.copying:

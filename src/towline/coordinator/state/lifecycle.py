@@ -119,7 +119,9 @@ class Lifecycle:
         self.terminations = Terminations(context, incarnations, checkpoints, outcomes)
         self.controls = Controls(context, incarnations, checkpoints)
         self.user_events = UserEvents(context, replication, retention, incarnations, checkpoints)
-        self.obstacles = Obstacles(context, replication, data, incarnations, checkpoints, outcomes, self.dependencies)
+        self.obstacles = Obstacles(
+            context, replication, data, incarnations, checkpoints, outcomes, self.dependencies, self.pace
+        )
         self.standstills = Standstills(context, agents, incarnations)
         self._busy: dict[JobId, None] = {}  # jobs for which the passing of time matters
         self._blocked: dict[JobId, None] = {}  # likewise, but these only wait for an obstacle to go

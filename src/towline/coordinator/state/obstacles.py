@@ -2,6 +2,7 @@
 
 from towline.coordinator.state.checkpoints import Checkpoints
 from towline.coordinator.state.context import Context, Transition
+from towline.coordinator.state.delivery_pace import DeliveryPace
 from towline.coordinator.state.dependencies import Dependencies
 from towline.coordinator.state.epochs import EpochBlocks
 from towline.coordinator.state.incarnations import Incarnations
@@ -30,10 +31,11 @@ class Obstacles:
         checkpoints: Checkpoints,
         outcomes: Outcomes,
         dependencies: Dependencies,
+        pace: DeliveryPace,
     ) -> None:
         self._context, self._replication, self._data = context, replication, data
         self._incarnations, self._checkpoints = incarnations, checkpoints
-        self._outcomes, self._dependencies = outcomes, dependencies
+        self._outcomes, self._dependencies, self._pace = outcomes, dependencies, pace
         self.epochs = EpochBlocks(context)
         self.throttles = Throttles(context, self._awaits_room)
         self.announced: dict[JobId, waits.Obstacle] = {}
@@ -76,6 +78,7 @@ class Obstacles:
             or (waits.AwaitsRoom(job.id, job.tries_without_room, job.awaited_bytes) if self._awaits_room(job) else None)
             or (waits.AwaitsCopy() if self._checkpoints.is_awaited(job) else None)
             or self._data.unreadable(job)
+            or self._pace.obstacle(job)
             or self._resting(job)
         )
 

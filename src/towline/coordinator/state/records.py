@@ -239,7 +239,6 @@ class Job(Record, omit_defaults=True):
     goes_on_from: tuple[JobId, float] | None = None  # as in `JobStatus`
     rerun_of: list[JobId] = []  # as in `JobStatus`
     branch_point: BranchPoint | None = None
-    lent: list[Digest] = []  # if it delivers: its checkpoints that branches start from
     epochs_before: int = 0  # the epochs of the job whose checkpoint this job continues
     tries_without_room: int = 0  # incarnations in a row whose work found no room in the stores
     awaited_bytes: int = 0  # the room that it waits for, after too many of those

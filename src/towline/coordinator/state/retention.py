@@ -105,7 +105,7 @@ class Retention:
         name = reader[:_READER_CHARS] if len(ends_s) < _MOST_NAMED_READERS else ""  # "" stands for any number of them
         ends_s[name] = max(now_s + min(MAX_PIN_S, for_s), now_s if name else ends_s.get("", now_s))
         number = self._tables.pins[root].checkpoint if root in self._tables.pins else job.number_of(root)
-        self._tables.pins.put(root, Pin(root=root, for_s=max(ends_s.values()) - now_s, checkpoint=number))
+        self._tables.pins.put(root, Pin(root=root, for_s=max(ends_s.values()) - now_s, checkpoint=number, job=job.id))
         self._pin_ends_s[root] = ends_s
 
     def keep(self, site: str) -> Keep:

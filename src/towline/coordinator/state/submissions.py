@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from towline.coordinator.state.admission import check_deliveries, check_key, check_specs
 from towline.coordinator.state.context import Context
+from towline.coordinator.state.deliveries import first_record
 from towline.coordinator.state.instructions import AnswerSubmission
 from towline.coordinator.state.job_states import Queued
 from towline.coordinator.state.keys import fingerprint, refuse_incomparable, require_repeat
@@ -271,6 +272,7 @@ class Submissions:
         jobs, repeats = [], {old: str(tables.meta.next_job + index) for index, old in enumerate(pending.reruns)}
         for index, spec in enumerate(pending.specs):
             job = Job(str(tables.meta.next_job), pending.user, context.unix_s, name, Queued())
+            job = replace(job, delivery=first_record(context, job, spec)) if spec.deliveries else job
             if spec.queue and spec.member is not None and not spec.queue.array_id:
                 spec = replace(spec, queue=replace(spec.queue, array_id=str(tables.meta.next_job - index)))
             tables.meta.next_job += 1

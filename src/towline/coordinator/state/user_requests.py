@@ -208,6 +208,8 @@ class UserRequests:
         ):
             return known
         jobs = self._ended(who, request.ids, "run again")
+        if others := next((job for job in jobs if job.user != who.name), None):
+            raise Refusal(f"only {others.user} can rerun job {others.id}, since the rerun would be yours", "denied")
         changes = {"max_time_s": request.max_time_s, "memory_per_rank_bytes": request.memory_per_rank_bytes}
         changes = {name: value for name, value in changes.items() if value is not None}
         specs = [replace(self.context.tables.specs[job.id], **changes) for job in jobs]

@@ -4,7 +4,7 @@ import msgspec
 
 from towline.coordinator.state.machine import events
 from towline.coordinator.state.machine.change import Change
-from towline.coordinator.state.records import MAX_HISTORY, Candidate, Checkpoint, IncarnationRecord, Job
+from towline.coordinator.state.records import MAX_HISTORY, Candidate, Checkpoint, DeliveryRecord, IncarnationRecord, Job
 from towline.coordinator.state.tied_events import tied_events
 from towline.protocol.jobs import CheckpointStatus
 from towline.protocol.transfers import Urgency
@@ -24,7 +24,9 @@ def note_rerun(change: Change, event: events.Repeated) -> None:
     job, earlier = change.job, event.earlier
     job.first_submission = earlier.origin if earlier else ""
     job.rerun_of = [*(earlier.rerun_of if earlier else ()), event.id][-RERUNS_REMEMBERED:]
-    job.events, job.lent = event.puts, earlier.lent if earlier else []
+    job.events = event.puts
+    if earlier and change.spec.deliveries:
+        job.delivery = DeliveryRecord(owner=earlier.delivery.owner, follows_unlisted=earlier.delivery.follows_unlisted)
     for put in tied_events(earlier) if earlier and not event.from_checkpoint else ():
         if put.files and all(each.key != put.key for each in event.puts):
             change.narrate("not put", f"it starts without {put.what}, which job {event.id} got as it ran")
@@ -55,10 +57,14 @@ def _take_over_settings(job: Job, old: Job) -> None:
     job.state_bytes, job.has_gone_back = old.state_bytes, True
 
 
-def note_loan(change: Change, event: events.CheckpointLent) -> None:
-    if event.root in change.job.lent or not change.spec.deliveries:
+def note_loan(change: Change, _: events.CheckpointLent) -> None:
+    if not change.spec.deliveries:
         return change.ignore()
-    change.job.lent = [*change.job.lent[1 - MAX_HISTORY :], event.root]
+    _seal_deliveries(change.job)
+
+
+def _seal_deliveries(job: Job) -> None:
+    job.delivery = msgspec.structs.replace(job.delivery, seals=job.delivery.seals + 1)
 
 
 def count_refused_placement(change: Change, _: events.PlacementRefused) -> None:
@@ -204,6 +210,8 @@ def free_older_checkpoint(change: Change, _: events.OlderCheckpointFreed) -> Non
 def set_checkpoint_aside(change: Change, event: events.CheckpointLost) -> None:
     job, lost = change.job, event.checkpoint
     job.kept, job.missing = [each for each in job.kept if each != lost], [*job.missing, lost]
+    if change.spec.deliveries:
+        _seal_deliveries(job)
     change.narrate("lost", f"every copy of checkpoint {lost.number} has been destroyed")
 
 

@@ -25,9 +25,13 @@ def show_end(change: Change, _: events.DeliveryOver) -> None:
 
 
 def give_up(change: Change, _: events.DeliveryGivenUp) -> None:
-    """A delivery that has met no problem goes on."""
-    job = change.job
-    if job.delivery.problem is None or job.delivery.stage == "given up":
-        return change.ignore()
-    job.delivery = replace(job.delivery, stage="given up")
-    change.narrate("not delivered", "the delivery has been given up")
+    """A delivery goes on until its last files meet a problem. The wish is kept, since only then is the job held up."""
+    job, record = change.job, change.job.delivery
+    has_failed = job.outcome and record.problem and (job.outcome != "completed" or record.root == job.output)
+    if has_failed and record.stage != "given up":
+        job.delivery = replace(record, stage="given up")
+        change.narrate("not delivered", "the delivery has been given up")
+    elif change.spec.deliveries and record.stage == "open" and not record.is_cancelled:
+        job.delivery = replace(record, is_cancelled=True)
+    else:
+        change.ignore()

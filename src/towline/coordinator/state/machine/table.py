@@ -100,7 +100,7 @@ _on(events.FormerSignalsCounted, OPEN, ties.drop_former_signals)
 _on(events.FilesDelivered, STAGES, delivered.note_round)
 _on(events.OutputSlimmed, ENDED, transitions.slim_output)
 _on(events.DeliveryOver, ENDED, delivered.show_end)
-_on(events.DeliveryGivenUp, ENDED, delivered.give_up)
+_on(events.DeliveryGivenUp, STAGES, delivered.give_up)
 
 _on(events.RanFor, GOING_ON & _HOLDING_SLOTS, bookkeeping.add_run_time)
 _on(events.NeedsMet, stages(Queued), timesheets.note_needs_met)

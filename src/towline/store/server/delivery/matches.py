@@ -8,8 +8,8 @@ from towline.protocol.delivery import DeliveredFile
 from towline.store.server.delivery.changed_pages import links_along
 from towline.store.server.delivery.content import mark_of
 from towline.store.server.delivery.ledger import Stamp
-from towline.store.tree import Directory, File, Tree
-from towline.store.tree_namespace import Namespace
+from towline.store.tree import Directory, File, Symlink, Tree
+from towline.store.tree_namespace import Named, Namespace
 from towline.store.tree_patterns import Patterns
 
 
@@ -33,8 +33,29 @@ class Match:
         )
 
 
-def find_matches(tree: Tree, in_use: list[bytes], patterns: Patterns) -> tuple[list[Match], set[bytes]]:
-    """Also gives the open files' paths in the tree."""
+class OtherNames:
+    """The paths that lead to a tree's files through links. It needs only the tree's directories and links for that."""
+
+    def __init__(self) -> None:
+        self._by_end: dict[bytes, list[bytes]] = {}
+
+    def note(self, files: Namespace, path: bytes, entry: Named) -> None:
+        end = entry.path
+        if isinstance(entry, Symlink):  # its file may lie in a page that was left out
+            end = files.resolve(files.directory + b"/" + path).removeprefix(files.directory + b"/")
+        if end != path:
+            self._by_end.setdefault(end, []).append(path)
+
+    def of(self, path: bytes) -> list[bytes]:
+        """Of the entry with this path, which comes first."""
+        folder, _, name = path.rpartition(b"/")
+        return [path, *self._by_end.get(path, ()), *(each + b"/" + name for each in self._by_end.get(folder, ()))]
+
+
+def find_matches(
+    tree: Tree, in_use: list[bytes], patterns: Patterns, names: OtherNames
+) -> tuple[list[Match], set[bytes]]:
+    """Also gives the open files' paths in the tree, and fills `names`."""
     files = Namespace(tree)
     opened = {files.resolve(os.path.join(files.directory, path)) for path in in_use}
     held = {id(files.entries.get(real)) for real in opened}
@@ -46,11 +67,13 @@ def find_matches(tree: Tree, in_use: list[bytes], patterns: Patterns) -> tuple[l
         folder = files.entries.get(files.resolve(files.directory + b"/" + path))
         return *modes_to(os.path.dirname(path)), folder.mode if isinstance(folder, Directory) else 0o755
 
-    matches = [
-        Match(path, file, mark_of(file.size_bytes, file.extents), id(file) in held, modes_to(os.path.dirname(path)), [])
-        for path, file in files.walk(lambda _: False, lambda _: False)
-        if isinstance(file, File) and patterns.choose(path)
-    ]
-    for match in (each for each in matches if each.path != each.file.path):
-        _, match.links = links_along(files, match.path)
+    matches = []
+    for path, file in files.walk(lambda _: False, lambda _: False):
+        names.note(files, path, file)
+        if isinstance(file, File) and patterns.choose(path):
+            mark, links = (
+                mark_of(file.size_bytes, file.extents),
+                links_along(files, path)[1] if path != file.path else [],
+            )
+            matches.append(Match(path, file, mark, id(file) in held, modes_to(os.path.dirname(path)), links))
     return matches, {real.removeprefix(files.directory + b"/") for real in opened}

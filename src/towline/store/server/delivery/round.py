@@ -17,7 +17,7 @@ from towline.store.server.delivery.copies import digests_in
 from towline.store.server.delivery.destination import Destination, Draft
 from towline.store.server.delivery.judging import Found, Judge
 from towline.store.server.delivery.ledger import ENTRIES_PER_BATCH, Entry
-from towline.store.server.delivery.matches import Match, find_matches
+from towline.store.server.delivery.matches import Match, OtherNames, find_matches
 from towline.store.server.delivery.neighbours import EARLIER_JOBS
 from towline.store.server.site_files import closing, in_thread, shown
 from towline.store.tree import File
@@ -46,12 +46,12 @@ class DeliveryRound:
         self._ledger, self._judge = destination.ledger, Judge(order, destination, counted)
         self._problems: dict[bytes, str] = {}
         self._no_room: OSError | None = None
-        self._result = Delivered()
+        self._result, self.other_names = Delivered(), OtherNames()
 
     async def deliver(self) -> tuple[Delivered, Offer]:
         patterns = Patterns(self._order.target.patterns)
         tree, in_use = await self._counted.read_listing(self._order.roots[0], patterns)
-        matches, opened = await asyncio.to_thread(find_matches, tree, in_use, patterns)
+        matches, opened = await asyncio.to_thread(find_matches, tree, in_use, patterns, self.other_names)
         await in_thread(self._ledger.load, (match.path for match in matches))
         for batch in _batches(await asyncio.to_thread(lambda: list(filter(self._is_due, matches)))):
             await self._deliver_batch(batch)

@@ -19,6 +19,7 @@ from towline.store.server.delivery.changed_pages import Offer
 from towline.store.server.delivery.content import CountedFiles
 from towline.store.server.delivery.destination import Destination
 from towline.store.server.delivery.ledger import Witness
+from towline.store.server.delivery.matches import OtherNames
 from towline.store.server.delivery.memory import Memory
 from towline.store.server.delivery.round import DeliveryRound
 from towline.store.server.in_place_reads import read_checked
@@ -32,7 +33,7 @@ _OFFERS_KEPT = 2  # a cut may name the checkpoint before the one that has just b
 _PAGE_BYTES = 8 << 20
 _MEMORIES_BYTES, _BYTES_PER_MEMORY = 256 << 20, 64 << 10  # in all, and the least that one is counted as
 
-_Offers = dict[Digest, tuple[Offer, Witness]]  # by root, each with the ledger that it rests on
+_Offers = dict[Digest, tuple[Offer, OtherNames, Witness]]  # by root, each with the ledger that it rests on
 
 
 @dataclass
@@ -102,7 +103,7 @@ class DeliveryService:
                 await counted.close()
         self._remember(key, memory)
         offers.pop(order.roots[0].root, None)
-        offers[order.roots[0].root] = offer, witness
+        offers[order.roots[0].root] = offer, delivery.other_names, witness
         for root in list(offers)[:-_OFFERS_KEPT]:
             del offers[root]
         return result
@@ -121,7 +122,7 @@ class DeliveryService:
         job = self._jobs.get(request.target.owner) or _Job()
         if (offered := job.offers.get(request.target.directory, {}).get(request.root)) is None:
             raise StoreError("it has restarted since that delivery")
-        offer, witness = offered
+        offer, names, witness = offered
         if not await in_thread(witness.is_intact):
             raise StoreError("the destination has gone since that delivery")
         try:
@@ -130,7 +131,8 @@ class DeliveryService:
             raise StoreError(str(refusal), "invalid") from None
         page, size_bytes = [], 0
         for path, file in itertools.islice(offer, max(0, request.first), None):
-            page.append(DeliveredFile(path=file.path) if taken and taken.choose(path) else file)
+            is_taken = bool(taken) and any(map(taken.choose, [path, *names.of(file.path)]))
+            page.append(DeliveredFile(path=file.path) if is_taken else file)
             if (size_bytes := size_bytes + len(file.path) + len(file.place) + len(file.pieces)) > _PAGE_BYTES:
                 break
         return page

@@ -1,0 +1,120 @@
+"""The coordinator's side of `--deliver`, in the deterministic simulation. The destinations are made up."""
+
+import asyncio
+import itertools
+
+import msgspec
+import pytest
+
+from tests.coordinator.test_branches import OWNER, request_for
+from tests.simulation.users import Wish
+from tests.support.scene import Scene
+from towline.coordinator.state.delivery_pace import DeliveryPace
+from towline.protocol import api, waits
+from towline.protocol.base import Refusal
+from towline.protocol.delivery import Delivered
+from towline.protocol.jobs import Delivery
+from towline.store.admin import StoreAdmin
+from towline.store.client import StoreClient
+
+
+class DeliveringScene(Scene):
+    def __init__(self, monkeypatch):
+        super().__init__(replicas=3)
+        self.rounds, self.problem, self.is_hung, self.share_stored = [], None, False, 0.0
+
+        async def deliver(_, order):
+            self.rounds.append(order)
+            while self.is_hung:
+                await asyncio.sleep(0.1)
+            return Delivered(problem=self.problem)
+
+        async def list_delivered(*_):
+            return []
+
+        async def usage(*arguments, plain=StoreAdmin.usage):
+            figures = await plain(*arguments)
+            if self.share_stored:
+                figures.stored_bytes = int(figures.free_bytes * self.share_stored / (1 - self.share_stored))
+            return figures
+
+        def spec(wish, inputs, plain=Wish.spec):
+            deliveries = [Delivery(pattern="*.nc", site="a", directory="/there")]
+            return msgspec.structs.replace(plain(wish, inputs), deliveries=deliveries)
+
+        self.deployment.sites["a"].deliver_roots = ["/there"]
+        monkeypatch.setattr(StoreAdmin, "deliver", deliver)
+        monkeypatch.setattr(StoreAdmin, "usage", usage)
+        monkeypatch.setattr(StoreClient, "list_delivered", list_delivered)
+        monkeypatch.setattr(DeliveryPace, "_terms", lambda *_: None)  # the simulated nodes have no files to drop
+        monkeypatch.setattr(Wish, "spec", spec)
+
+    def until_shown(self, job, state):
+        self.until(lambda: self.status(job).state == state, step_s=0.5)
+
+    def hold(self, job):
+        self.ask(api.Steer(action="hold", ids=[job]))
+        self.until(lambda: not (self.record(job).holds_slots or self.record(job).candidates))
+
+    def next_round(self, job):
+        count = len(self.rounds)
+        self.until(lambda: any(each.target.job == job for each in self.rounds[count:]))
+        return next(each for each in self.rounds[count:] if each.target.job == job)
+
+
+@pytest.fixture
+def scene(monkeypatch):
+    return DeliveringScene(monkeypatch)
+
+
+@pytest.mark.parametrize(
+    ("stage", "problem", "new_leader"),
+    list(itertools.product(["running", "held", "exited"], [None, "it is full"], [False, True])),
+)
+def test_a_cancelled_job_ends_from_every_stage(scene, stage, problem, new_leader):
+    scene.until_checkpoints(job := scene.submit(steps=30 if stage == "exited" else 500), 1)
+    scene.is_hung = stage == "exited"
+    if stage == "held":
+        scene.hold(job), scene.wait(5)
+    scene.until(lambda: stage != "exited" or scene.record(job).exit or scene.record(job).outcome)
+    scene.users[0].cancel(job), scene.wait(5)
+    if new_leader:
+        scene.elect(force=True), scene.wait(3)
+    scene.problem, scene.is_hung = problem, False
+    scene.until_shown(job, "completed" if stage == "exited" else "cancelled")
+    assert scene.record(job).delivery.stage == ("given up" if problem and stage == "exited" else "shown")
+
+
+def test_no_job_is_placed_for_a_stuck_destination_while_the_stores_are_two_thirds_full(scene):
+    scene.share_stored = 0.7
+    scene.until_shown(first := scene.submit(steps=100), "completed")
+    [job] = scene.ask(api.Rerun(key="stuck", ids=[first]), OWNER)
+    scene.problem = "it is full"
+    scene.until(lambda: scene.record(job).delivery.problem)
+    scene.kill_pilots(), scene.elect(force=True), scene.wait(3)
+    scene.until(lambda: isinstance(scene.status(job).cause, waits.AwaitsDelivery), step_s=0.5)
+    [other] = scene.ask(api.Rerun(key="other", ids=[first]), OWNER)
+    scene.wait(30)
+    assert [len(scene.record(each).incarnations) for each in (job, other)] == [1, 0]
+    assert scene.status(other).cause == waits.AwaitsDelivery("it is full", job)
+    scene.problem = None
+    scene.until_shown(job, "completed"), scene.until_shown(other, "completed")
+
+
+def test_a_loan_seals_and_only_the_users_own_rerun_gets_the_jobs_owner(scene):
+    scene.until_checkpoints(job := scene.submit(steps=150), 1)
+    first = scene.next_round(job)
+    scene.ask(request_for(scene, job), OWNER)
+    assert (first.seals, scene.next_round(job).seals) == (0, 1)
+    scene.users[0].cancel(job), scene.until_shown(job, "cancelled")
+    with pytest.raises(Refusal, match="only user0 can rerun"):
+        scene.ask(api.Rerun(key="admin's", ids=[job]))
+    [again] = scene.ask(api.Rerun(key="again", ids=[job]), OWNER)
+    assert scene.next_round(again).target.owner == first.target.owner
+
+
+def test_a_checkpoint_that_is_being_fetched_stays_readable(scene):
+    scene.until_checkpoints(job := scene.submit(steps=500), 1)
+    scene.ask(api.Pin(id=job, root=(root := scene.record(job).kept[-1].root), for_s=600), OWNER)
+    scene.until(lambda: not scene.record(job).number_of(root))
+    assert root in [each.root for each in scene.next_round(job).roots]
