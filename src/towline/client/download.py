@@ -178,7 +178,7 @@ async def _write(session: Session, shared: Fetch, job: JobStatus, directory: Pat
         shared.present_files += count
         return []
     async with open_snapshot(session, job) as (output_reader, snapshot):
-        output = await read_tree(output_reader, snapshot.files)
+        output, part = await read_tree(output_reader, snapshot.files), dataclasses.replace(part, put=snapshot.put)
         try:
             # The first release's trees do not say which directory was submitted, so a fetch has no use for the inputs.
             inputs = await read_tree(reader, job.inputs.root) if output.paths or shared.mirrors else Tree([])

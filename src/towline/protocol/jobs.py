@@ -7,6 +7,7 @@ from typing import Literal
 import msgspec
 
 from towline.protocol.base import Digest, Endpoint, JobId, Record
+from towline.protocol.call_status import CallStatus
 from towline.protocol.own_options import FirstScript
 from towline.protocol.progress import LastOutput, TimeSpent
 from towline.protocol.queue_job import QueueJob
@@ -265,6 +266,7 @@ class JobStatus(Record):
     datasets: list[DatasetUse] = []
     array_id: JobId = ""  # this and the next are as in `QueueJob`
     alias: str = ""  # it names the job as well as its id does
+    call: CallStatus | None = None  # if another job has submitted it
     events: list[UserEvent] = []  # its newest signals and puts, and all that it has yet to get
     spent: TimeSpent | None = None
     last_output: LastOutput | None = None

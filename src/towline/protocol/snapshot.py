@@ -10,6 +10,7 @@ from towline.protocol.user_events import Sight
 from towline.protocol.versions import decode_versioned
 
 SNAPSHOT_VERSION = 2
+MOST_PUT_PATHS = 20_000  # in `Snapshot.put`. Older ones count as the job's work
 
 
 class Stream(Record):
@@ -62,6 +63,8 @@ class Snapshot(Record):
     in_use: list[bytes] | None = None
     read_back: list[bytes] = []  # of an output with deliveries: the paths of what the job made, and then read
     unread: dict[int, bytes] = {}  # of a branch's changed files, those that nobody has read: their paths, by file id
+    # The paths in `files` at which a put or a branch has laid something, each with the time that it got. Newest last.
+    put: dict[bytes, int] = {}
     looks: Digest | None = None  # its payload is a `Looks`. Only under a user's key
     script: ScriptState | None = None
     index: SnapshotIndex | None = None  # of a checkpoint of several nodes. Earlier releases wrote none

@@ -4,7 +4,8 @@
     choice    which of those the user's patterns ask for
     record    what earlier fetches wrote there, which tells Towline's files from the user's
     ledger    which jobs' lines have been appended to which file
-    receipts  which jobs were submitted from here, so that the ledger knows all their fetches
+    receipts  which jobs were submitted from here, and whose changes the directory has had
+    inherited the changes of earlier jobs that come with this one's, since the directory has not had them
     contents  tells versions apart by reading, where sizes and times cannot
     plan      what to do about each path
     merging   whether a job's lines may follow what others have added to a file
@@ -15,6 +16,7 @@
 
 Rules:
 - Nothing that the user made or changed is overwritten or removed. It is left alone, or renamed to NAME.yours.
+- Another job's file counts as the user's, unless this job's descends from it. A delivered file is never removed.
 - Nothing is written through a symbolic link. A link's target is written only if it was recorded at submission.
 - A path is compared with what the last fetch of the job wrote there, or else with what was submitted.
 - An inode here has one step at most. It changes in place only if each of its names that stays is to get that content.

@@ -54,6 +54,7 @@ class Appends:
         elif not (adding.has_whole or adding.is_put_back):  # another append may have closed a pending one meanwhile
             adding.lines = table.jobs.get(self._job, adding.lines)
         lines = table.jobs[self._job] = adding.lines
+        lines.branched_from = adding.branched_from
         if adding.is_all_there:
             lines.end = end
         elif lines.pending and lines.end < end and lines.pending.may_be_in(size or 0) and not adding.is_forced:
@@ -117,7 +118,7 @@ class Appends:
         if (table := self._ledger.tables.get(name)) and self._job in table.jobs:
             lines = Lines(step.file.size_bytes, step.adding.lines.pieces if pieces is None else pieces)
             lines.sent = step.adding.sent if lines.end > step.adding.sent_bytes else None
-            table.jobs[self._job] = lines
+            lines.branched_from, table.jobs[self._job] = step.adding.branched_from, lines
 
     def note_stopped(self, steps: list[FileStep]) -> None:
         """After an error, the counts that the writes returned say what is there, if the file's size bears them out."""

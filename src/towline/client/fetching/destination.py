@@ -90,6 +90,7 @@ class Part:
     is_written_directory: bool = False  # it is one of `--writes`, and gets the job's changes to it
     delivered: Mapping[bytes, Patterns] = field(default_factory=dict)  # those of `--deliver`, by real directory
     postponed: Mapping[bytes, Patterns] = field(default_factory=dict)  # likewise, the files that wait for the output
+    put: Mapping[bytes, int] = field(default_factory=dict)  # as in `Snapshot`
     status: JobStatus | None = None  # the job's, for the marks in the directory's receipts
 
 
@@ -113,7 +114,8 @@ async def write_job(
     root = os.path.realpath(os.fsencode(directory))
     with naming(root):
         os.makedirs(root, exist_ok=True)
-    descent = Descent(job, fetch.rerun_of.get(job, ()), fetch.deployment, frozenset(map(str, inputs.had)))
+    earlier, parent = frozenset(map(str, inputs.had)), part.status.branched_from if part.status else ""
+    descent = Descent(job, fetch.rerun_of.get(job, ()), fetch.deployment, earlier, parent)
     is_own_place = part.is_written_directory or bool(inputs.paths and inputs.paths.directory == root)
     async with taking_turns(root):
         arrival = None
@@ -216,7 +218,7 @@ def _plan(
 
     try:
         if updates and not start:
-            sent, wanted = view.for_update(record, descent)
+            sent, wanted = view.for_update(record, descent, part.put)
         else:
             others = {each for each in fetch.results if not is_within(root, each)}
             results = {root, *fetch.results, *_fetched_beside(root, view)}

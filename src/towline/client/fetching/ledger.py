@@ -45,11 +45,24 @@ class Lines(msgspec.Struct, array_like=True):
     sent: tuple[int, int] | None = None  # the size and time of the submitted file, once lines have been added
     # Set if the file has begun again from some job's input, of this size. Only those bytes may still hold the lines.
     only_below: int | None = None
+    branched_from: str = ""  # the id of the job's parent, with whose lines its own begin
 
 
 class Table(msgspec.Struct, array_like=True):
     unused: int = 0  # it keeps the place of a field in the stored format
     jobs: dict[str, Lines] = {}
+
+    def lines_of_kin(self, job: str, branched_from: str) -> Lines | None:
+        """What may be here of a job's lines, as those of its parent, its branches or its parent's other branches."""
+        line, inputs = {job.partition(" ")[0], branched_from} - {""}, job.split()[-1]
+        kin = [
+            lines
+            for other, lines in self.jobs.items()
+            if other != job and other.split()[-1] == inputs and lines.only_below is None
+            if not line.isdisjoint([other.partition(" ")[0], lines.branched_from])
+        ]
+        most = max(kin, key=lambda lines: lines.end, default=None)
+        return most and Lines(VOID if most.pending else most.end, list(most.pieces))
 
 
 class Ledger(msgspec.Struct):

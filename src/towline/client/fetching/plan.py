@@ -16,7 +16,7 @@ from towline.client.fetching.ledger import VOID, Ledgers, Lines, Pending, Piece
 from towline.client.fetching.receipts import Receipt
 from towline.client.fetching.record import Descent, Record, Written, is_as
 from towline.client.fetching.view import NO_INODE, Item, Items, Source
-from towline.protocol.base import Refusal
+from towline.protocol.base import JobId, Refusal
 from towline.store.tree import Directory, Extent, File, Symlink, is_within, parents_of
 from towline.store.tree_content import extents_within, ranges_of
 from towline.store.tree_out import FILE_MODE_BITS
@@ -40,6 +40,7 @@ class Adding:
     lines: Lines  # those that are here
     start: int  # from where the draft has them
     sent: tuple[int, int] = (0, 0)  # as in `Lines`
+    branched_from: JobId = ""  # as in `Lines`
     earlier_tries: list[str] = field(default_factory=list)  # the jobs in the ledger of which this one is a rerun
     has_whole: bool = False  # no file is here, so the draft has all of the job's
     makes_file: bool = False  # no file is here, and only the job's own lines are to make a new one
@@ -280,7 +281,7 @@ class Planner:
     def _is_due(self, item: Item) -> bool:
         """Whether something else is to lie at the path than does now."""
         entry, real, status = item.entry, item.entry.path, self._plan.found[item.entry.path]
-        if isinstance(entry, Directory) and self.is_directory(real):
+        if item.source is Source.PUT or (isinstance(entry, Directory) and self.is_directory(real)):
             return False
         if isinstance(entry, Symlink) and status and is_as(entry, 0, status, real):
             return False
@@ -448,7 +449,7 @@ class Planner:
         names = [real, *self.names_of(real)] if (inode := _inode_of(status)) else [real]
         name, lines = next(((each, lines) for each in names if (lines := self._lines_in(each))), (real, None))
         adding = Adding(name, before.size_bytes, Lines(before.size_bytes), before.size_bytes)
-        adding.sent = before.size_bytes, before.mtime_ns
+        adding.sent, adding.branched_from = (before.size_bytes, before.mtime_ns), self.descent.branched_from
         written, table = self.record.written.get(real), self._ledgers.table(name)
         adding.earlier_tries = list(filter(self.descent.repeats, table.jobs)) if table else []
         if self.has_neighbours and not status and 0 < before.size_bytes < file.size_bytes:
@@ -468,6 +469,8 @@ class Planner:
         adding.doubt = self._doubt(adding, names, lines, status)
         if lines and lines.only_below is not None:
             lines = None
+        if table and not (lines or adding.is_put_back):
+            lines = table.lines_of_kin(self.job, self.descent.branched_from)
         is_cut_back = lines and not VOID < (lines.pending or lines).end <= file.size_bytes
         is_first_trys = written and self.descent.repeats(written.job) and self.known(real, status) is written.entry
         adding.begins_again = real in self.replaced
@@ -530,7 +533,7 @@ class Planner:
         plan = self._plan
         busy = {path.rpartition(b"/")[0] for path in self._leaving}
         for real, item in reversed(self.wanted.items()):
-            if not isinstance(item.entry, Directory):
+            if not isinstance(item.entry, Directory) or (item.source is Source.PUT and real not in busy):
                 continue
             sent, last = self.sent.get(real), self.record.modes.get(real)
             is_set_otherwise = last and last.job == self.job and last.wanted != item.entry.mode

@@ -59,6 +59,7 @@ class Descent:
     rerun_of: Sequence[JobId] = ()
     deployment: str = ""  # as in the job's receipt
     earlier: frozenset[JobId] = frozenset()  # the jobs whose changes its inputs hold, such as a chain's earlier legs
+    branched_from: JobId = ""  # it shares that job's first lines, but does not replace its results
 
     def repeats(self, job: str) -> bool:
         return is_earlier_try(job, self.job, self.rerun_of)

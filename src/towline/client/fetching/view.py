@@ -41,7 +41,8 @@ class Source(enum.Enum):
     OWN = enum.auto()  # from the submitted directory, or the job's work
     FILLED = enum.auto()  # from a template, with its content unchanged
     GIVEN = enum.auto()  # from another job, and unchanged
-    INHERITED = enum.auto()  # likewise, but from a job that this one follows, whose changes come back with its own
+    PUT = enum.auto()  # from a put or a branch, and unchanged
+    INHERITED = enum.auto()  # unchanged too, from a job that this one follows, whose changes come back with its own
 
 
 @dataclass
@@ -190,8 +191,11 @@ class View:
             self.directory, self.is_submitted_directory = self._destination, True
             self._targets, self.root_modes = set(), None
 
-    def for_update(self, record: Record, descent: Descent) -> tuple[Items, Items]:
-        """What the destination held at submission and what it is to hold, each with the targets that may be written."""
+    def for_update(self, record: Record, descent: Descent, put: Mapping[bytes, int]) -> tuple[Items, Items]:
+        """What the destination held at submission and what it is to hold, each with the targets that may be written.
+
+        `put` is as in `Snapshot`.
+        """
         writable = {target for target in self._targets if self._may_write(target, record, descent)}
         sent, wanted = (
             {self._moved(path): item.at(self._moved(path)) for path, item in items.items() if self._is_inside(path)}
@@ -202,6 +206,15 @@ class View:
         for path, item in wanted.items():
             item.was_only_appended_to &= item.inode not in self._supplied
             item.source = self._source_of(item, sent.get(path))
+        for name, time_ns in put.items():
+            path = os.path.join(self.directory if not self._paths else self._paths.directory, name)
+            real = self._moved(path) if self._is_inside(path) else path
+            if not (laid := wanted.get(real)) or laid.is_same(sent.get(real)):
+                continue
+            if laid.entry.mtime_ns == time_ns:
+                laid.source = Source.PUT
+            elif not isinstance(laid.entry, Directory):  # the job's version does not descend from the submitted one
+                sent.pop(real, None)
         changed = self._changed([path for path in self._outside() if self._target_of(path) not in writable])
         if changed:
             self._replace_links(wanted, changed, keep_text=True)

@@ -74,9 +74,15 @@ def scancel(queue: Queue, words: Sequence[str]) -> Answer:
     if number != signal.SIGKILL and (is_for_script or number not in (signal.SIGUSR1, signal.SIGUSR2)):
         raise Refusal("Towline passes on only USR1 and USR2, and only to a job's steps. Without --signal it cancels")
     is_wanted = _chooser(ids, options)
-    entries = queue.poll(is_wanted) if "--state" in options else filter(is_wanted, queue.ledger.entries())
-    if chosen := [entry for entry in entries if entry.state in states and not entry.has_ended]:
-        queue.cancel(chosen) if number == signal.SIGKILL else queue.signal(chosen, number)
+    done = set[str]()
+    while True:  # a leg may end, and so submit the next, while it is being cancelled
+        entries = queue.poll(is_wanted) if "--state" in options else filter(is_wanted, queue.unended())
+        chosen = [each for each in entries if each.state in states and not each.has_ended and each.id not in done]
+        if chosen:
+            queue.cancel(chosen) if number == signal.SIGKILL else queue.signal(chosen, number)
+        if not chosen or number != signal.SIGKILL:
+            break
+        done.update(each.id for each in chosen)
     return "", 0
 
 

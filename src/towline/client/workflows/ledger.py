@@ -27,6 +27,7 @@ class Entry(Record, kw_only=True):
     row: Row  # what never changes of it
     directory: str  # to which its files come back
     submitted_at: float
+    made_at: float = 0.0  # its `JobStatus.submitted_at`, once seen. After a restore, another job may have its id
     follows: list[JobId] = []
     must_complete: list[JobId] = []  # those of them that it follows with `afterok`
     has_all_inputs: bool = False  # its tool submits a job only once they are there
@@ -42,6 +43,14 @@ class Entry(Record, kw_only=True):
     @property
     def has_ended(self) -> bool:
         return self.state not in UNENDED
+
+
+class Cursor(Record, kw_only=True):
+    """The newest job that has been looked at, to see whether one of the ledger's has submitted it."""
+
+    version: int = ENTRY_VERSION
+    id: JobId
+    made_at: float  # as in `Entry`
 
 
 class Ledger:
@@ -67,6 +76,24 @@ class Ledger:
         if entry.has_ended:
             (self._open / entry.id).unlink(missing_ok=True)
 
+    def add(self, entry: Entry) -> None:
+        """For a new job. After a restore, a lost one may have had its id."""
+        (self._ended / entry.id).unlink(missing_ok=True)
+        self.save(entry)
+
+    def cursor(self) -> Cursor | None:
+        with contextlib.suppress(FileNotFoundError):
+            return decode_versioned(str(path := self._path / "cursor"), path.read_bytes(), Cursor, ENTRY_VERSION)
+        return None
+
+    def save_cursor(self, cursor: Cursor | None) -> None:
+        if cursor:
+            return replace_file(self._path / "cursor", msgspec.msgpack.encode(cursor))
+        (self._path / "cursor").unlink(missing_ok=True)
+
+    def moving_cursor(self) -> contextlib.AbstractContextManager[bool]:
+        return self._locked(fcntl.F_OFD_SETLKW, fcntl.F_WRLCK, [0], 1, "cursor-lock")
+
     def forget_old_jobs(self) -> None:
         for name, at in self._end_times():
             for folder in (self._open, self._ended) if at < time.time() - KEPT_S else ():
@@ -85,8 +112,10 @@ class Ledger:
         return self._locked(fcntl.F_OFD_SETLKW, fcntl.F_RDLCK, [0], 0)
 
     @contextlib.contextmanager
-    def _locked(self, command: int, kind: int, starts: Iterable[int], length: int) -> Iterator[bool]:
-        with (self._path / "locks").open("a+b") as file:
+    def _locked(
+        self, command: int, kind: int, starts: Iterable[int], length: int, name: str = "locks"
+    ) -> Iterator[bool]:
+        with (self._path / name).open("a+b") as file:
             is_locked = False
             with contextlib.suppress(BlockingIOError, PermissionError):
                 for start in sorted(starts):

@@ -15,11 +15,11 @@ from towline.batch.reports import row_of
 from towline.client.client import Client
 from towline.client.fetching.following import Chain
 from towline.client.workflows import tools
+from towline.client.workflows.adopting import adopt_submitted, ids_in_row
 from towline.client.workflows.ledger import Entry, Ledger
 from towline.client.workflows.submitting import Submitted, read_call
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.jobs import ENDED, JobStatus
-from towline.protocol.queue_calls import caller_of
 from towline.protocol.queue_job import Ending
 from towline.protocol.software import KNOWN_CACHE
 from towline.store.tree_in import CHANGED
@@ -54,13 +54,16 @@ class Queue:
             spec = member.spec
             assert spec.queue
             spec.queue.array_id = "" if spec.member is None else ids[0]
-            row = row_of(spec, id, getpass.getuser(), 0.0, now_at) | _ids(spec.queue.array_id or id, spec.member)
+            row = row_of(spec, id, getpass.getuser(), 0.0, now_at) | ids_in_row(spec.queue.array_id or id, spec.member)
             entry = Entry(id=id, row=row, directory=str(member.directory), submitted_at=now_at, follows=spec.needs)
             entry.must_complete = [each for each, ending in spec.queue.follows.items() if ending == "ok"]
             entries.append(replace(entry, status_file=call.needs.status_file, has_all_inputs=call.needs.has_all_inputs))
         try:
-            for entry in entries:
-                self.ledger.save(entry)
+            with self.ledger.moving_cursor():
+                for entry in entries:
+                    self.ledger.add(entry)
+                if (cursor := self.ledger.cursor()) and int(cursor.id) > int(ids[0]):
+                    self.ledger.save_cursor(None)  # a poll may have passed over a job that these have submitted
         except BaseException:  # the caller hears of no job, so none may run
             self._client.cancel(ids, by_id=True)
             raise
@@ -84,10 +87,17 @@ class Queue:
     def poll(self, is_wanted: Callable[[Entry], bool], ended_since_at: float | None = None) -> list[Entry]:
         """The wanted jobs as they are now, with those that had ended since that time. This brings files back."""
         entries = {entry.id: entry for entry in self.ledger.entries(ended_since_at)}
-        self._refresh(_unended_up_to(list(entries.values()), is_wanted))
+        with self._noting_trouble():
+            entries |= {entry.id: entry for entry in self._adopt()}
+            self._refresh(list(entries.values()), is_wanted)
         latest = {id: entry if entry.has_ended else self.ledger.get(id) or entry for id, entry in entries.items()}
         latest |= {entry.id: entry for entry in self.ledger.entries() if entry.id not in latest}
         return [entry for entry in latest.values() if is_wanted(entry)]
+
+    def unended(self) -> list[Entry]:
+        """As they were last seen, with all that they have submitted since. This brings no files back."""
+        self._adopt()
+        return self.ledger.entries()
 
     def wait(self, entries: Sequence[Entry]) -> list[Entry]:
         """Returns once the jobs have ended, and their files are back."""
@@ -108,7 +118,8 @@ class Queue:
                     if entry:
                         entry.cancel_was_asked = True
             self._client.cancel(known, by_id=True)
-            self._refresh(due, held)
+            with self._noting_trouble():
+                self._refresh(due, lambda entry: entry.id in ids, held)
             for id in ids:
                 with self._changing(id, held) as entry:
                     if entry:
@@ -118,18 +129,27 @@ class Queue:
     def signal(self, entries: Sequence[Entry], number: int) -> None:
         self._client.signal([entry.id for entry in entries], number)
 
-    def _refresh(self, entries: Sequence[Entry], held: Collection[JobId] = ()) -> None:
-        """`held` are the jobs that the caller has locked in order to cancel."""
+    @contextlib.contextmanager
+    def _noting_trouble(self) -> Iterator[None]:
         try:
-            while entries:
-                entries = self._update(entries, held)
+            yield
         except (OSError, Refusal) as error:
             self._note(f"{error}, so jobs are shown as they were last seen")
 
+    def _adopt(self) -> list[Entry]:
+        return adopt_submitted(self._client, self.ledger)
+
+    def _refresh(
+        self, entries: Sequence[Entry], is_wanted: Callable[[Entry], bool], held: Collection[JobId] = ()
+    ) -> None:
+        """`held` are the jobs that the caller has locked in order to cancel."""
+        while (due := _unended_up_to(entries, is_wanted)) and self._update(due, held):
+            entries = self.ledger.entries()
+
     def _statuses(self, entries: Sequence[Entry]) -> dict[JobId, JobStatus]:
-        ids = {entry.id for entry in entries}
-        jobs = self._client.jobs(sorted(ids), missing_ok=True) if ids else []
-        return {job.id: job for job in jobs if job.id in ids}
+        made_at = {entry.id: entry.made_at for entry in entries}
+        jobs = self._client.jobs(sorted(made_at), missing_ok=True) if made_at else []
+        return {job.id: job for job in jobs if made_at.get(job.id) in (0.0, job.submitted_at)}
 
     @contextlib.contextmanager
     def _changing(self, id: JobId, held: Collection[JobId]) -> Iterator[Entry | None]:
@@ -142,10 +162,9 @@ class Queue:
                 self.ledger.save(entry)
 
     def _update(self, entries: Sequence[Entry], held: Collection[JobId]) -> list[Entry]:
-        """Returns the jobs that these have submitted."""
-        jobs, adopted = self._statuses(entries), list[Entry]()
-        first_ended = next((each.id for each in entries if each.id in jobs and jobs[each.id].state in ENDED), "0")
-        later_jobs = functools.cache(lambda: [job for job in self._client.jobs(after=first_ended) if job.alias])
+        """Returns the jobs that have been submitted meanwhile. No job reads as ended before those are listed."""
+        jobs = self._statuses(entries)
+        adopted = self._adopt() if any(job.state in ENDED for job in jobs.values()) else []
         for id in (entry.id for entry in entries):
             with self._changing(id, held) as entry:
                 if not entry:
@@ -153,6 +172,7 @@ class Queue:
                 if not (job := jobs.get(id)):
                     _end(entry, "FAILED", "it was removed from the deployment before its files were back")
                     continue
+                entry.made_at = job.submitted_at
                 if not entry.started_at and job.incarnations and job.state not in ("queued", "starting"):
                     self._start(entry, job)
                 if job.state not in ENDED:
@@ -163,9 +183,8 @@ class Queue:
                     continue
                 entry.state, entry.reason = "COMPLETING", ""
                 if all(each.has_ended for each in filter(None, map(self.ledger.get, entry.follows))):
-                    submitted = [each for each in later_jobs() if caller_of(each.alias) == id]
-                    adopted += [self._adopt(each, entry) for each in submitted]
-                    self._try_to_end(entry, job, legs_follow=bool(submitted))
+                    followed = (each.follows for each in (self.ledger.entries() if job.deliveries else ()))
+                    self._try_to_end(entry, job, legs_follow=any(id in each for each in followed))
         return adopted
 
     def _start(self, entry: Entry, job: JobStatus) -> None:
@@ -173,15 +192,6 @@ class Queue:
         entry.state, entry.started_at = "RUNNING", job.running_since_at or job.ended_at or time.time()
         if entry.status_file:
             tools.tell_cylc_of_start(Path(entry.directory, entry.status_file), entry.started_at)
-
-    def _adopt(self, job: JobStatus, caller: Entry) -> Entry:
-        if not (entry := self.ledger.get(job.id)):
-            row = caller.row | _ids(job.alias, job.member) | {"JobName": job.name, "NumTasks": str(job.ranks)}
-            row |= {"StdOut": "", "StdErr": "", "Command": ""}
-            entry = Entry(id=job.id, row=row, directory=caller.directory, submitted_at=job.submitted_at)
-            entry.follows = [caller.id]
-            self.ledger.save(entry)
-        return entry
 
     def _try_to_end(self, entry: Entry, job: JobStatus, *, legs_follow: bool) -> None:
         try:
@@ -246,11 +256,6 @@ def _unended_up_to(entries: Sequence[Entry], is_wanted: Callable[[Entry], bool])
     for entry in reversed(entries):
         due.update(entry.follows if entry.id in due else ())
     return [entry for entry in entries if entry.id in due and not entry.has_ended]
-
-
-def _ids(id: str, member: int | None) -> dict[str, str]:
-    task = "N/A" if member is None else str(member)
-    return {"JobId": id if member is None else f"{id}_{member}", "ArrayJobId": id, "ArrayTaskId": task}
 
 
 def _end(entry: Entry, state: str, reason: str) -> None:

@@ -1,8 +1,10 @@
 """What users are told of a job in each state: one of the states that they know, and its cause."""
 
+import os
 from collections.abc import Callable
 from typing import Any
 
+from towline.batch.variables import file_name, known_id
 from towline.coordinator.state import job_states as states
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.lifecycle import Lifecycle
@@ -10,7 +12,8 @@ from towline.coordinator.state.machine import timesheets
 from towline.coordinator.state.records import Job
 from towline.coordinator.state.replication import Replication
 from towline.protocol import waits
-from towline.protocol.jobs import JobCause, JobState, JobStatus
+from towline.protocol.call_status import CallStatus
+from towline.protocol.jobs import JobCause, JobSpec, JobState, JobStatus
 from towline.protocol.stops import StorageTrouble
 
 RESTARTS_WORTH_TELLING = 3
@@ -34,6 +37,21 @@ class JobStatuses:
 
     def shown(self, job: Job) -> Shown:
         return self._by_state[type(job.state)](job, job.state)
+
+    def _call_of(self, job: Job, spec: JobSpec) -> CallStatus | None:
+        if not ((queue := spec.queue) and queue.alias):
+            return None
+
+        def path(pattern: str) -> str:
+            if "%u" in pattern:
+                return ""
+            name = file_name(pattern, spec, queue, known_id(spec, job.id, job.level), "")
+            return os.path.join(spec.input_path, queue.directory, name or os.devnull)
+
+        before = getattr(self._context.tables.specs.get(str(int(job.id) - 1)), "queue", None)
+        is_same = before and before.alias == queue.alias and before.follows == queue.follows
+        follows = None if is_same else queue.follows
+        return CallStatus(follows=follows, command=queue.command, output=path(queue.output), error=path(queue.error))
 
     def status(self, job: Job) -> JobStatus:
         spec, stored = self._context.tables.specs[job.id], self._replication.stored
@@ -62,6 +80,7 @@ class JobStatuses:
             branched_from=spec.branchings[-1].parent if spec.branchings else "",
             array_id=spec.queue.array_id if spec.queue else "",
             alias=spec.queue.alias if spec.queue else "",
+            call=self._call_of(job, spec),
             input_path=spec.input_path,
             deliveries=spec.deliveries,
             datasets=spec.datasets,

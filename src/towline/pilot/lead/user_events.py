@@ -12,6 +12,7 @@ from towline.pilot.lead.gang import Gang
 from towline.protocol import gang
 from towline.protocol.base import Digest, Refusal
 from towline.protocol.orders import EventsTaken, Report
+from towline.protocol.snapshot import MOST_PUT_PATHS
 from towline.protocol.user_events import UserEvent
 
 
@@ -75,8 +76,15 @@ class UserEvents:
         plans = await self._gang.own.files.puts.plan(puts, checkpoint) if puts else []
         for plan in plans:
             if not isinstance(plan, Refusal):
+                self._note_laid(plan)
                 await self._gang.ask_all(plan)
         return {put.key: str(plan) if isinstance(plan, Refusal) else "" for put, plan in zip(puts, plans, strict=True)}
+
+    def _note_laid(self, plan: gang.PlaceFiles) -> None:
+        """For the snapshots, so that a fetch can tell these files from the job's work."""
+        new = dict.fromkeys(filter(None, plan.paths), plan.time_ns)
+        laid = [each for each in self._gang.own.put.items() if each[0] not in new] + list(new.items())
+        self._gang.own.put = dict(laid[-MOST_PUT_PATHS:])
 
     def await_handlers(self, number: int) -> None:
         self._awaited.add(number)

@@ -84,6 +84,7 @@ class NodeIncarnation:
         self.steps_begun = 0  # likewise
         self.sights: list[Sight] = []  # likewise
         self.killed: set[str] = set()  # likewise
+        self.put: dict[bytes, int] = {}  # likewise
         self.makers = makers = node_resources.makers
         self._claim = makers.claim_cores(self._spec.slots_of(launch.nodes[node].ranks), node_resources.slots)
         self._cleanup.callback(self.release_cores)
@@ -357,7 +358,7 @@ class NodeIncarnation:
         if resume := self._launch.resume:
             snapshot = decode_snapshot("the checkpoint", await self._reader.get_manifest(resume.root))
             snapshot = share_of(snapshot, self._launch, self.context.node)
-            self.first_step, self.killed = snapshot.step, set(snapshot.killed)
+            self.first_step, self.killed, self.put = snapshot.step, set(snapshot.killed), snapshot.put
             if snapshot.unread:
                 self.files.unread.paths |= snapshot.unread
             if snapshot.looks and self.context.node == 0:

@@ -1,0 +1,51 @@
+"""Enters the jobs in the ledger that its jobs have submitted, so that every command chooses among the whole chain."""
+
+from towline.client.client import Client
+from towline.client.workflows.ledger import Cursor, Entry, Ledger
+from towline.protocol.jobs import JobStatus
+from towline.protocol.queue_calls import caller_of
+
+
+def ids_in_row(id: str, member: int | None) -> dict[str, str]:
+    task = "N/A" if member is None else str(member)
+    return {"JobId": id if member is None else f"{id}_{member}", "ArrayJobId": id, "ArrayTaskId": task}
+
+
+def adopt_submitted(client: Client, ledger: Ledger) -> list[Entry]:
+    """Returns the new entries. They are saved before the cursor, so an interrupted call loses none."""
+    if not (unended := ledger.entries()):
+        return []
+    jobs, adopted = _new_jobs(client, cursor := ledger.cursor(), unended[0]), []
+    with ledger.moving_cursor():
+        for job in (job for job in jobs if job.alias):
+            known, caller = ledger.get(job.id), ledger.get(caller_of(job.alias))
+            if caller and not (known and known.submitted_at == job.submitted_at):
+                adopted.append(_entry_for(job, caller, ledger))
+                ledger.add(adopted[-1])
+        if jobs and ledger.cursor() == cursor:
+            ledger.save_cursor(Cursor(id=jobs[-1].id, made_at=jobs[-1].submitted_at))
+    return adopted
+
+
+def _new_jobs(client: Client, cursor: Cursor | None, oldest: Entry) -> list[JobStatus]:
+    """The cursor holds only while its job is there, since after a restore the ids below it may come again."""
+    if cursor:
+        jobs = client.jobs(after=str(int(cursor.id) - 1))
+        if jobs and (jobs[0].id, jobs[0].submitted_at) == (cursor.id, cursor.made_at):
+            return jobs[1:]
+    return client.jobs(after=oldest.id)
+
+
+def _entry_for(job: JobStatus, caller: Entry, ledger: Ledger) -> Entry:
+    row = caller.row | {"StdOut": "", "StdErr": "", "Command": "", "JobName": job.name, "NumTasks": str(job.ranks)}
+    entry = Entry(id=job.id, row=row, directory=caller.directory, submitted_at=job.submitted_at)
+    entry.made_at, entry.follows = job.submitted_at, [caller.id]
+    if call := job.call:
+        row |= {"StdOut": call.output, "StdErr": call.error, "Command": call.command}
+        if call.follows is not None:
+            entry.follows = list(dict.fromkeys([caller.id, *call.follows]))
+            entry.must_complete = [id for id, ending in call.follows.items() if ending == "ok"]
+        elif before := ledger.get(str(int(job.id) - 1)):
+            entry.follows, entry.must_complete = before.follows, before.must_complete
+    row |= ids_in_row(job.alias, job.member)
+    return entry

@@ -1,0 +1,127 @@
+"""What a directory's receipts say of the jobs that it has had, and whose files a fetch may replace."""
+
+import random
+
+import pytest
+
+from tests.client.played import files_in, played, shell
+from tests.client.test_fetching_again import killed_at
+from towline.batch.request import Request
+from towline.client.fetching.destination import Fetch, Part, write_job
+from towline.client.fetching.receipts import received_by, received_throughout, write_receipts
+from towline.client.needs import Needs
+from towline.protocol.jobs import JobSpec, JobStatus, Program
+from towline.protocol.queue_job import QueueJob
+from towline.store.tree_patterns import Patterns
+
+
+def status_of(job, state="completed", at=1.0, **fields):
+    fields |= {"submitted_at": at, "input_path": str(job.directory), "name": "leg"}
+    return JobStatus(
+        id=job.name.split()[0], state=state, reason=None, ranks=1, incarnations=[], checkpoints=[], **fields
+    )
+
+
+async def fetch(job, to=None, status=None, part=(), **options):
+    part = Part(status=status or status_of(job), **dict(part))
+    return await write_job(
+        Fetch(**options), job.store, job.name, job.inputs, job.versions[-1], to or job.directory, part=part
+    )
+
+
+def received(job, deployment="", **fields):
+    return received_by(bytes(job.directory), deployment, [status_of(job, **fields)])
+
+
+def mark(job, of=None):
+    of, id = of or received(job), int(job.name.split()[0])
+    kinds = ("whole", "without_removals", "unknown")
+    return " ".join(kind for kind in kinds if any(first <= id <= last for first, last in getattr(of, kind)))
+
+
+@pytest.fixture
+async def job(top):
+    return await played(
+        top, "echo head | tee log flag", "echo row >> log; rm flag; touch out", appended="log", name="5"
+    )
+
+
+async def test_the_mark_rises_with_what_has_come(job):
+    assert mark(job) == ""
+    await fetch(job, job.top / "elsewhere"), await fetch(job, patterns=Patterns(["out"]))
+    assert mark(job) == ""
+    await fetch(job, status=status_of(job, "running"))
+    assert mark(job) == "unknown"
+    await fetch(job)
+    assert mark(job) == "without_removals"
+    await fetch(job, mirrors=True), await fetch(job)
+    assert mark(job) == "whole"
+
+
+async def test_no_killed_fetch_leaves_lines_of_a_job_that_has_no_mark(job):
+    for calls in range(30):
+        with killed_at(calls):
+            await fetch(job)
+        assert mark(job) or files_in(job.directory)["log"] == "head"
+        assert mark(job) != "without_removals" or files_in(job.directory).items() >= {("log", "head row"), ("out", "")}
+    assert mark(job)
+
+
+async def test_what_the_receipts_cannot_tell_is_unknown(job):
+    before = received(job)
+    await fetch(job, mirrors=True)
+    assert mark(job, received_throughout(before, received(job))) == "unknown"
+    assert mark(job, received(job, "another/")) == "unknown"
+    assert mark(job, received(job, at=2.0)) == "unknown"  # its id has come again
+    shell(job.top, "rm -r $XDG_STATE_HOME")
+    write_receipts([("6", job.directory)])
+    assert mark(job) == "unknown"
+
+
+async def test_a_new_job_has_no_mark_of_a_lost_one_and_a_rerun_may_be_here_as_its_first_try(job):
+    await fetch(job, mirrors=True)
+    job.name = "6"
+    assert (mark(job), mark(job, received(job, rerun_of=["5"]))) == ("", "unknown")
+    job.name = "5"
+    write_receipts([("5", job.directory)])
+    assert mark(job) == ""
+
+
+async def test_singleton_does_not_take_another_deployments_job_for_its_namesake(job):
+    await fetch(job, mirrors=True, deployment="trial/")
+    spec = JobSpec(programs=[Program(ranks=1, argv=["a"], executable="a")], inputs="", name="leg")
+    spec.queue, spec.input_path = QueueJob(queue="slurm"), str(job.directory)
+    request = Request("slurm")
+    request.is_singleton = True
+    Needs([], [], {}, request).put_into(spec, {}, [status_of(job)], received(job))
+    assert spec.queue.follows == {"5": "any"}
+
+
+@pytest.mark.parametrize("seed", range(8))
+async def test_a_result_gives_way_only_to_a_descendant(top, seed):
+    rng, jobs, ancestors, kept = random.Random(seed), {}, {}, set()
+    for id in range(1, 7):
+        jobs[id] = await played(top, "", f"echo {id} > result", name=f"{id} 1.0 inputs")
+        parent = rng.choice([0, *range(id)])
+        ancestors[id] = [*ancestors[parent], parent] if parent else []
+    for id in rng.choices(list(jobs), k=10):
+        job, is_rerun = jobs[id], id % 2
+        job.inputs.had = [] if is_rerun else ancestors[id]
+        if (top / "out").exists() and (held := int(files_in(top / "out")["result"])) in ancestors[id]:
+            kept.discard(held)
+        set_aside = await fetch(job, top / "out", rerun_of={job.name: list(map(str, ancestors[id] * is_rerun))})
+        kept.add(id)
+        assert set(map(int, files_in(top / "out").values())) >= kept
+        assert not any(int(path.read_text()) in ancestors[id] for path in set_aside)
+
+
+@pytest.mark.parametrize(("parents_rows", "set_aside"), [([], {}), (["later"], {"log.yours": "head spinup later"})])
+async def test_a_branch_does_not_append_its_parents_lines_again(top, parents_rows, set_aside):
+    async def appending(setup, rows, name):
+        return await played(top, setup, *(f"echo {row} >> log" for row in rows), appended="log", name=f"{name} 1.0 in")
+
+    parent = await appending("echo head > log", ["spinup", *parents_rows], "1")
+    branch = await appending("", ["spinup", "forecast"], "2")
+    await fetch(parent)
+    await fetch(branch, status=status_of(branch, branched_from="1"), on_conflict="append")
+    assert files_in(top / "run") == {"log": "head spinup forecast"} | set_aside
