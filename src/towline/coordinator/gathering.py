@@ -1,17 +1,20 @@
 """Stores the inputs of a job that takes files from other jobs' outputs.
 
-It reads content only to compare two files for one path.
+It reads content only to compare two files for one path. Jobs whose orders are equal, as those of an array's members
+are, share one tree. Each submission has only a few jobs in the line for a turn, so a large one holds up no other.
 """
 
 import asyncio
 import contextlib
+import os
 from collections import OrderedDict
+from dataclasses import dataclass, field
 from weakref import WeakValueDictionary
 
 import msgspec
 
 from towline.coordinator.state.dependencies import Gathered
-from towline.coordinator.state.instructions import GatherInputs, ReadAhead, Source
+from towline.coordinator.state.instructions import Followed, GatherInputs, ReadAhead, Source
 from towline.coordinator.stores import Driver
 from towline.host.tasks import Tasks, together
 from towline.net.network import Network
@@ -21,8 +24,10 @@ from towline.protocol.snapshot import Snapshot
 from towline.protocol.store import Hold
 from towline.store.api import Reader, StoreError
 from towline.store.client import StoreClient
-from towline.store.tree import Tree, put_tree, read_tree
+from towline.store.tree import File, SubmitterPaths, Tree, put_tree, read_tree
 from towline.store.tree_content import StoredContent
+from towline.store.tree_follow import Comparing, Merge
+from towline.store.tree_history import Tracked
 from towline.store.tree_join import Join, Output
 from towline.store.tree_namespace import Namespace
 
@@ -59,6 +64,75 @@ async def _files_of(reader: Reader, root: Digest) -> Tree:
     return await read_tree(reader, snapshot.files)
 
 
+async def _read_followed(store: StoreClient, job: Followed, top: bytes) -> Tracked:
+    """`top` is the directory of the job that follows it."""
+
+    async def read(tree: Stored) -> Tree:
+        return await read_tree(store.reader(tree.sites), tree.root)
+
+    result = await _files_of(store.reader(job.result.sites), job.result.root) if job.result else None
+    if result and not job.inputs.sites:  # they are destroyed, so each of its files counts as one that it wrote
+        return await asyncio.to_thread(Tracked.after, job.run, result, None, Tree([]))
+    inputs, first = await read(job.inputs), None
+    if job.first:
+        first = await read(job.first) if job.first.sites else Tree([])
+    if top and not inputs.paths:  # the first release did not record them
+        directory = os.path.normpath(os.path.join(top, os.fsencode(job.directory)))
+        inputs.paths = (result or inputs).paths = SubmitterPaths(directory, directory)
+    return await asyncio.to_thread(Tracked.after, job.run, inputs, result, first)
+
+
+async def _follow(store: StoreClient, order: GatherInputs, content: StoredContent) -> Tree:
+    """The job's inputs, with the changes of the jobs that it follows."""
+    if order.submitter:
+        own = await _read_followed(store, order.submitter, b"")
+    else:
+        submitted = await read_tree(store.reader(order.inputs.sites), order.inputs.root)
+        if not order.followed:
+            return submitted
+        own = await asyncio.to_thread(Tracked, submitted, order.submitted_ns, order.received)
+    jobs = sorted(order.followed, key=lambda each: not each.is_named)  # so that a side job wins no clash
+    for start in range(0, len(jobs), _OUTPUTS_AHEAD):
+        some = jobs[start : start + _OUTPUTS_AHEAD]
+        others = await together(_read_followed(store, each, own.files.directory) for each in some)
+        for job, other in zip(some, others, strict=True):
+            merge, are_equal = Merge(own, other, job.run, is_named=job.is_named).run(), None
+            while files := await asyncio.to_thread(_next_to_compare, merge, are_equal):
+                are_equal = await content.are_equal(*files)
+    await asyncio.to_thread(own.forget_oldest, {each.run.job for each in (order.submitter, *jobs) if each})
+    return await asyncio.to_thread(own.to_inputs)
+
+
+def _next_to_compare(merge: Comparing[None], last_were_equal: bool | None) -> tuple[File, File] | None:
+    try:
+        return next(merge) if last_were_equal is None else merge.send(last_were_equal)
+    except StopIteration:
+        return None
+
+
+@dataclass
+class _Shared:
+    """Among the jobs whose orders are equal. The first of them makes the tree, and the others wait for that."""
+
+    deciding: object  # all of their orders that the tree depends on
+    making: asyncio.Lock = field(default_factory=asyncio.Lock)
+    made: Tree | Refusal | None = None
+
+
+@dataclass
+class _Line:
+    """The jobs of one submission that are being gathered."""
+
+    places: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(_JOBS_AT_ONCE))
+    newest: _Shared | None = None
+
+    def shared_by(self, order: GatherInputs) -> _Shared:
+        deciding = order.inputs, order.sources, order.absent, order.submitter, order.followed, order.received
+        if self.newest is None or self.newest.deciding != deciding:
+            self.newest = _Shared(deciding)
+        return self.newest
+
+
 class Gathering:
     def __init__(self, network: Network, driver: Driver) -> None:
         self._network, self._driver = network, driver
@@ -69,6 +143,7 @@ class Gathering:
         self._ahead: OrderedDict[_Key, Output] = OrderedDict()
         self._ahead_entries, self._asked_ahead, self._turn_ahead = 0, set[_Key](), asyncio.Semaphore(2)
         self._reading = WeakValueDictionary[Digest, asyncio.Lock]()
+        self._lines = WeakValueDictionary[str, _Line]()
 
     def carry_out(self, order: GatherInputs | ReadAhead) -> None:
         self._store = self._store or StoreClient(self._network)
@@ -104,20 +179,38 @@ class Gathering:
     async def _run(self, store: StoreClient, order: GatherInputs) -> None:
         result: Gathered
         try:
-            async with self._turns:
-                result = await self._gather(store, order)
+            async with (line := self._lines.setdefault(order.submission, _Line())).places:
+                result = await self._gather(store, order, line.shared_by(order))
         except (StoreError, Refusal) as error:
             result = error
         with contextlib.suppress(Refusal):  # the term is over
             self._driver.apply(lambda state: state.gathered(order.job, order.ticket, result))
 
-    async def _gather(self, store: StoreClient, order: GatherInputs) -> Stored:
-        read = _files_of if order.is_an_output else read_tree
-        own = await read(store.reader(order.inputs.sites), order.inputs.root)
-        join = await asyncio.to_thread(Join, own, lacks_givers=bool(order.absent))
+    async def _gather(self, store: StoreClient, order: GatherInputs, shared: _Shared) -> Stored:
+        async with shared.making:
+            if shared.made is None:
+                async with self._turns:
+                    try:
+                        shared.made = await self._tree_for(store, order)
+                    except Refusal as refusal:
+                        shared.made = refusal
+                    else:
+                        return await self._put(store, order, shared.made)
+        if isinstance(shared.made, Refusal):
+            raise Refusal(str(shared.made))
+        async with self._turns:
+            return await self._put(store, order, shared.made)
+
+    async def _tree_for(self, store: StoreClient, order: GatherInputs) -> Tree:
         trees = [order.inputs, *(tree for source in order.sources for tree in (source.output, source.inputs))]
+        for job in filter(None, (order.submitter, *order.followed)):
+            trees += filter(None, (job.result, job.inputs))
         holders = dict.fromkeys(tuple(tree.sites) for tree in trees if tree.sites)
         content = StoredContent([store.reader(sites) for sites in holders])
+        own, followed = await _follow(store, order, content), {each.run.job for each in order.followed}
+        if not (order.sources or order.absent):
+            return own
+        join = await asyncio.to_thread(Join, own, lacks_givers=bool(order.absent), followed=followed)
         for start in range(0, len(order.sources), _OUTPUTS_AHEAD):
             sources = order.sources[start : start + _OUTPUTS_AHEAD]
             outputs = await together(self._output(store, source) for source in sources)
@@ -126,9 +219,12 @@ class Gathering:
                 await join.compare(content)
         for each in order.absent:
             await asyncio.to_thread(join.refuse_stale, f"job {each.jobs[0]}", each.pattern, each.directory)
+        return await asyncio.to_thread(join.tree)
+
+    async def _put(self, store: StoreClient, order: GatherInputs, tree: Tree) -> Stored:
         site = (await store.answering_first(order.sites))[0]
         writer = store.writer(site, Hold.of_upload(order.hold))
-        root = await put_tree(writer, await asyncio.to_thread(join.tree))
+        root = await put_tree(writer, tree)
         await writer.sync()
         return Stored(root=root, sites=[site])
 

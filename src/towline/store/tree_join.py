@@ -7,7 +7,7 @@ the same path and content, and ended without it. A filled template counts with t
 import functools
 import os
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from dataclasses import dataclass
 
 import msgspec
@@ -15,7 +15,7 @@ import msgspec
 from towline.protocol.base import Refusal
 from towline.store.tree import Directory, Entry, File, Symlink, Tree, is_within, parents_of
 from towline.store.tree_content import StoredContent
-from towline.store.tree_namespace import Named, Namespace
+from towline.store.tree_namespace import Named, Namespace, shown
 from towline.store.tree_patterns import Patterns, fixed_start
 from towline.store.tree_scan import MAX_ENTRIES
 
@@ -74,12 +74,6 @@ class Output:
         sent = self._sent(entry)
         return sent is not None and sent.mtime_ns == entry.mtime_ns and not self.is_rewritten(entry)
 
-    def has_left_alone(self, entry: Named) -> bool:
-        sent, is_filled = self._own.get(entry.path, (None, False))
-        if isinstance(sent, Symlink):
-            return _looks_the_same(sent, self.files.entries[os.path.join(self.files.directory, entry.path)])
-        return self.is_as_submitted(entry) or (is_filled and self.is_filled_template(entry))
-
     def has_written(self, path: bytes, entry: Named) -> bool:
         """Whether the job made or changed it, and does not merely pass on what it was submitted with or given."""
         before, _ = self._before
@@ -108,39 +102,41 @@ class Output:
 
 
 class Join:
-    def __init__(self, inputs: Tree, *, lacks_givers: bool = False) -> None:
-        self._lacks_givers = lacks_givers
-        self._written: set[bytes] = set()  # if so, the paths of the files that their givers have written
+    def __init__(self, inputs: Tree, *, lacks_givers: bool = False, followed: Collection[int] = ()) -> None:
+        """The inputs hold the changes of the `followed` jobs already."""
+        self._inputs, self._history, self._lacks_givers = inputs, dict(inputs.history), lacks_givers
+        # If it lacks some, the paths of the files that their givers have written.
+        self._written = {path for path, each in inputs.history.items() if each.writes[-1].job in followed}
         self._joined = Namespace(inputs)
-        paths, supplied = enumerate(self._joined.entries), set(inputs.supplied)
-        self._filled = {path for at, path in paths if at in supplied}  # from templates
-        self._givers: dict[bytes, str] = {}  # by path: whose file lies there
+        paths = list(self._joined.entries)
+        self._filled = {paths[at] for at in set(inputs.supplied).difference(inputs.given)}  # from templates
+        self._givers = {paths[at]: "a job that it follows" for at in inputs.given}  # by path: whose file lies there
         self._given_directories: set[bytes] = set()
         self._alike: set[bytes] = set()  # where that is the job's own file, which the other job had left alone
         self._filled_by_giver: set[bytes] = set()  # where the job's own file is the template of the other job's
         self._rivals: list[tuple[File, File, Refusal]] = []  # two jobs' files for one path, which may be equal
         self._copies: dict[tuple[str, bytes, bytes, bytes], Named] = {}  # see `_copy_of`
         self._removed: list[tuple[bytes, list[Named]]] = []  # as in `Output.removed`, by the job's own absolute path
-        self._displaced: dict[bytes, Named] = {}  # as in `Tree`
+        self._displaced = {os.path.join(self._joined.directory, each.path): each for each in inputs.displaced}
         self._overruled: set[bytes] = set()  # where another job gives a file, but a filled template stays
         self._removed_templates: dict[bytes, Refusal] = {}  # by path: for a file there that may be one, unfilled
 
     def add(self, giver: str, output: Output, pattern: str, directory: str) -> None:
-        """Raises Refusal, with a reason for the job to fail. An empty pattern takes what the job has changed.
+        """Raises Refusal, with a reason for the job to fail.
 
         A file takes the place of the job's own of that path, unless that is a filled template.
         """
-        patterns, has_matched = Patterns([pattern or "."]), not pattern
+        patterns, has_matched = Patterns([pattern]), False
         top = _top_of(directory)
-        start = fixed_start(pattern or ".")  # each member of an ensemble may take a little of one large output
+        start = fixed_start(pattern)  # each member of an ensemble may take a little of one large output
         walk = output.files.walk(patterns.choose, lambda path: self._has_room_for_link(giver, top + path), start)
         for count, (path, entry) in enumerate(walk):
             if max(count, len(self._joined.entries)) > MAX_ENTRIES:
                 raise Refusal(f"with the output of {giver}, it would have more than {MAX_ENTRIES:,} files")
-            if patterns.choose(path) and (pattern or not output.has_left_alone(entry)):
+            if patterns.choose(path):
                 has_matched = True
                 place = self._behind_shared_link(top + path, output.files, path)
-                if not pattern and self._is_outdated(output, path, entry, place):
+                if self._would_undo(output, entry, place):
                     continue
                 if not (os.path.isabs(place) and output.is_as_submitted(entry)):  # the job's own may be newer
                     self._put(giver, place, self._copy_of(giver, top, path, entry, output.files), output)
@@ -155,21 +151,21 @@ class Join:
                 self._removed.append((real := self._joined.place_of(top + path), versions))
                 if real not in self._filled and any(each.path in output.filled for each in versions):
                     self._removed_templates[real] = Refusal(
-                        f"{giver} filled the template {_shown(top + path)} and removed it, and the file of that name"
+                        f"{giver} filled the template {shown(top + path)} and removed it, and the file of that name"
                         " may be the same template. Name it with --template again, or leave it out of the inputs"
                     )
 
-    def _is_outdated(self, output: Output, path: bytes, entry: Named, place: bytes) -> bool:
-        """Whether the job's own file was written later. On a shared file system that one would be there."""
-        own = self._joined.entries.get(real := place if os.path.isabs(place) else self._joined.place_of(place))
-        if not (isinstance(own, File) and isinstance(entry, File) and self._is_own(real)):
+    def _would_undo(self, output: Output, entry: Named, place: bytes) -> bool:
+        """Whether the job has merely left alone what one that is followed has changed."""
+        if not (self._history and output.is_as_submitted(entry)):
             return False
-        return own.mtime_ns > entry.mtime_ns and not any(_looks_the_same(own, each) for each in output.given_at(path))
+        history = self._history.get(place if os.path.isabs(place) else self._joined.place_of(place))
+        return bool(history and history.base and _looks_the_same(history.base, entry))
 
     def _refuse_if_perhaps_removed(self, giver: str, patterns: Patterns, top: bytes) -> None:
         if path := self._first_match(patterns, top, self._is_own):
             raise Refusal(
-                f"the inputs of {giver} are destroyed, so nothing shows whether it removed {_shown(path)}. Fetch"
+                f"the inputs of {giver} are destroyed, so nothing shows whether it removed {shown(path)}. Fetch"
                 " its output, and submit from there"
             )
 
@@ -180,7 +176,7 @@ class Join:
         """
         if path := self._first_match(Patterns([pattern]), _top_of(directory), self._may_be_stale):
             raise Refusal(
-                f"{giver} did not complete, and the input {_shown(path)} would pass for its output. Submit this job"
+                f"{giver} did not complete, and the input {shown(path)} would pass for its output. Submit this job"
                 " again with a pattern that matches only what the jobs write, or with a new directory for each, such"
                 " as members/{from}"
             )
@@ -237,6 +233,8 @@ class Join:
         tree.displaced_filled = [at for at, path in enumerate(self._displaced) if path in self._filled]
         for path, entry in self._displaced.items():
             tree.displaced.append(msgspec.structs.replace(entry, path=path.removeprefix(directory + b"/")))
+        tree.had, tree.history = self._inputs.had, self._history
+        tree.lineage, tree.elsewhere = self._inputs.lineage, self._inputs.elsewhere
         return tree
 
     def _copy_of(self, giver: str, top: bytes, path: bytes, entry: Named, output: Namespace) -> Named:
@@ -270,7 +268,7 @@ class Join:
             real = self._make_directory(giver, parent, Directory(b"", mtime_ns=entry.mtime_ns)) + b"/" + name
         there = joined.entries.get(real)
         if isinstance(there, Directory):
-            raise Refusal(f"{_shown(path)} is a file in the output of {giver}, and a directory among its inputs")
+            raise Refusal(f"{shown(path)} is a file in the output of {giver}, and a directory among its inputs")
         if real in self._filled:
             self._overruled.add(real)
             if real in self._displaced:  # a third job had removed it
@@ -278,7 +276,7 @@ class Join:
             return
         if self._givers.get(real, giver) != giver and there:
             refusal = Refusal(
-                f"{self._givers[real]} and {giver} each give it a different {_shown(path)}. Give each a folder of its"
+                f"{self._givers[real]} and {giver} each give it a different {shown(path)}. Give each a folder of its"
                 " own, by a directory such as members/{from}"
             )
             if isinstance(end := joined.entries.get(joined.resolve(real)), File) and isinstance(entry, File):
@@ -296,6 +294,7 @@ class Join:
         if there and not is_alike and real not in self._givers:
             self._displaced[real] = there
         self._givers[real] = giver
+        self._history.pop(real, None)
         joined.put(real, entry)
 
     def _make_directory(self, giver: str, path: bytes, like: Directory) -> bytes:
@@ -310,7 +309,7 @@ class Join:
             for each in reversed([real, *parents_of(real)]):
                 there = joined.entries.get(each)
                 if not joined.travels(real) or (there and not isinstance(there, Directory)):
-                    raise Refusal(f"the output of {giver} goes into {_shown(path)}, which is no directory of its own")
+                    raise Refusal(f"the output of {giver} goes into {shown(path)}, which is no directory of its own")
                 if not there and each != joined.directory and joined.travels(each):
                     joined.put(each, like)
         return real
@@ -324,7 +323,3 @@ def _looks_the_same(one: Named, other: Named) -> bool:
     if isinstance(one, File) and isinstance(other, File):
         return (one.size_bytes, one.mtime_ns, one.mode) == (other.size_bytes, other.mtime_ns, other.mode)
     return isinstance(one, Symlink) and isinstance(other, Symlink) and one.target == other.target
-
-
-def _shown(path: bytes) -> str:
-    return path.decode(errors="backslashreplace")

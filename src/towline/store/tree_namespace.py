@@ -111,3 +111,7 @@ class Namespace:
             first = first_names.setdefault(id(entry), path) if isinstance(entry, File) else path
             entries.append(msgspec.structs.replace(entry, path=path) if first == path else HardLink(path, first))
         return Tree(entries, self.paths)
+
+
+def shown(path: bytes) -> str:
+    return path.decode(errors="backslashreplace")

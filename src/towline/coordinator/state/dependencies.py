@@ -6,7 +6,7 @@
   have not completed give it nothing.
 - Once all have completed, a new tree is stored: its own inputs, with the files that it takes. One commit, made when
   that tree is durable at two sites, puts it in the place of the inputs. From then on the job needs no other.
-- Until that commit, the jobs that it needs cannot be removed, so the chunks that the tree names are kept.
+- Until that commit, the jobs that give it files cannot be removed, so the chunks that the tree names are kept.
 - Nothing else is stored. A new leader starts the work again.
 """
 
@@ -16,7 +16,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from towline.coordinator.state.context import Context
-from towline.coordinator.state.followed import changes_followed, why_not_followed
+from towline.coordinator.state.followed import Givers, givers_of, has_settled, why_not_followed
 from towline.coordinator.state.instructions import GatherInputs, ReadAhead, Source
 from towline.coordinator.state.machine.events import CannotRun
 from towline.coordinator.state.records import Job
@@ -27,6 +27,7 @@ from towline.protocol.base import JobId, Refusal
 from towline.protocol.identity import Identity
 from towline.protocol.job_names import as_ranges
 from towline.protocol.jobs import InputFrom, JobSpec, Stored
+from towline.protocol.steps import spans_of
 from towline.store.api import StoreError
 
 _MOST_REASON_CHARS = 200
@@ -40,6 +41,8 @@ class _Waiting:
     obstacle: waits.Obstacle
     givers: set[JobId]  # those of `input_from`
     missing: set[JobId] = field(default_factory=set)  # that have not completed, if it has `needs_at_least`
+    followed: Givers = field(default_factory=Givers)  # once all that it needs have ended
+    unnamed: set[JobId] = field(default_factory=set)  # those of them that are not among its `needs`
     failure: stops.StopCause | None = None
     ticket: int | None = None  # of the GatherInputs that is under way
     retry_at_s: float = 0.0
@@ -61,6 +64,7 @@ class Dependencies:
         self._context, self._replication, self._retention = context, replication, retention
         self._waiting: dict[JobId, _Waiting] = {}
         self._needed_by: dict[JobId, dict[JobId, None]] = defaultdict(dict)
+        self._last_givers: tuple[object, Givers] = None, Givers()
         # A new leader takes a while to look at each job of a long queue, but what they need is kept from the start.
         specs, ended = context.tables.specs, context.tables.index.ended
         self._untracked = {name for name, spec in specs.items() if spec.needs and spec.waits and name not in ended}
@@ -82,7 +86,7 @@ class Dependencies:
 
     def refuse_removal(self, job: Job) -> None:
         """Those that waited for another ending fail, and read nothing of it."""
-        if waiting := [name for name in self._needed_by.get(job.id, ()) if self._is_met(name, job)]:
+        if waiting := [name for name in self._needed_by.get(job.id, ()) if self._reads(name, job)]:
             text = f"job {job.id} cannot be removed yet, since {_jobs(list(waiting))} must first start from it"
             raise Refusal(text, "needed")
 
@@ -97,6 +101,10 @@ class Dependencies:
             self._follow_copy(job, waiting, waiting.copying)
         elif waiting.unfinished or waiting.ticket is not None or context.now_s < waiting.retry_at_s:
             pass
+        elif removed := self._removed_meanwhile(job, waiting):
+            for name in removed:
+                self._note(job.id, name)
+            self.advance(job)
         elif (spec := context.tables.specs[job.id]).input_from or (spec.queue and spec.queue.follows):
             self._gather(job, waiting)
         else:
@@ -140,6 +148,16 @@ class Dependencies:
             return False
         return ending == "any" or (ending == "ok") == (needed.outcome == "completed")
 
+    def _reads(self, waiter: JobId, needed: Job) -> bool:
+        """A job whose last files cannot be copied may be removed, and those that need it then fail."""
+        is_unnamed = waiter in self._waiting and needed.id in self._waiting[waiter].unnamed
+        return has_settled(self._context, needed) and (is_unnamed or self._is_met(waiter, needed))
+
+    def _removed_meanwhile(self, job: Job, waiting: _Waiting) -> list[JobId]:
+        """A removal can end a job, and so meet a dependency on it, in the same commit that forgets the job."""
+        tables = self._context.tables
+        return [name for name in tables.specs[job.id].needs if name not in tables.jobs and name not in waiting.missing]
+
     def _note(self, waiter: JobId, name: JobId) -> None:
         waiting, needed = self._waiting[waiter], self._context.tables.jobs.get(name)
         if needed and needed.awaits_delivery(self._context.tables.specs[name]):
@@ -151,7 +169,8 @@ class Dependencies:
             if len(spec.needs) - len(waiting.missing) < least and not waiting.failure:
                 waiting.failure = stops.TooFewCompleted(least, _jobs(spec.needs), _jobs(list(waiting.missing)))
         elif needed and self._is_met(waiter, needed):
-            waiting.unfinished.discard(name)
+            if has_settled(self._context, needed):
+                waiting.unfinished.discard(name)
         elif has_ended:
             waiting.failure = waiting.failure or stops.NeededJobEnded(name, needed.outcome if needed else None)
 
@@ -163,6 +182,8 @@ class Dependencies:
                     self._context.due[name] = None
                 elif ended.outcome == "completed" and ended.id not in waiting.unfinished:
                     self._read_ahead(name, ended)
+            elif waiting and ended.id in waiting.unnamed:
+                self._context.due[name] = None
 
     def _read_ahead(self, waiter: JobId, ended: Job) -> None:
         """An analysis then waits only for the listings of its last members."""
@@ -176,8 +197,7 @@ class Dependencies:
         tables, held = self._context.tables, defaultdict[str, int](int)
         spec = _without(tables.specs[name], self._waiting[name].missing)
         outputs = [tables.jobs[giver].output for taken in spec.input_from for giver in taken.jobs]
-        outputs += [tables.jobs[giver].output for giver in spec.queue.follows] if spec.queue else []
-        outputs += [tables.jobs[each.job].output for each in changes_followed(self._context, spec)]
+        outputs += [(each.result or each.inputs).root for each in self._waiting[name].followed.ended.values()]
         for root in filter(None, [*outputs, spec.inputs]):
             for site in self._replication.holders(root):
                 held[site] += 1
@@ -186,36 +206,45 @@ class Dependencies:
     def _gather(self, job: Job, waiting: _Waiting) -> None:
         context, replication, asked = self._context, self._replication, self._context.tables.specs[job.id]
         spec = _without(asked, waiting.missing)
-        sources, submitter = [], spec.queue.submitter if spec.queue else ""
-        start = context.tables.jobs[submitter].output if submitter else spec.inputs
-        if start is None or (submitter and replication.is_lost(start)):
-            context.apply(job, CannotRun(stops.NeededOutputDestroyed(submitter)))
+        givers, sources = self._find_givers(job, spec, waiting), []
+        if givers.awaited:
+            waiting.obstacle = waits.AwaitsJobs(_jobs(givers.awaited))
             return
-        taken = [(giver, giver, each.pattern, each.directory) for each in spec.input_from for giver in each.jobs]
-        taken += [(each.job, each.since, "", each.directory) for each in changes_followed(context, spec)]
-        for giver, since, pattern, directory in taken:
-            if (output := context.tables.jobs[giver].output) is None or replication.is_lost(output):
+        for name, followed in givers.ended.items():
+            if replication.is_lost((followed.result or followed.inputs).root):
+                context.apply(job, CannotRun(stops.NeededOutputDestroyed(name)))
+                return
+        for each, giver in ((taken, name) for taken in spec.input_from for name in taken.jobs):
+            if (output := context.tables.jobs[giver].result) is None or replication.is_lost(output):
                 context.apply(job, CannotRun(stops.NeededOutputDestroyed(giver)))
                 return
-            if since not in context.tables.specs:
-                problem = (
-                    f"job {since} is removed, so nothing shows what its chain has changed. Fetch job {giver}, and"
-                    " submit this one without the dependency"
-                )
-                context.apply(job, CannotRun(stops.InputsRefused(problem)))
-                return
-            inputs = replication.stored(context.tables.specs[since].inputs)
-            sources.append(Source(giver, replication.stored(output), pattern, directory, inputs))
+            inputs = replication.stored(context.tables.specs[giver].inputs)
+            sources.append(Source(giver, replication.stored(output), each.pattern, each.directory, inputs))
         sites = list(dict.fromkeys([*self._sites_with_parts(job.id), *replication.storage]))
         sites.sort(key=lambda site: not replication.storage[site].reachable or replication.storage[site].usage.full)
         self._retention.open_upload(_hold_of(job), _hold_of(job))
         waiting.ticket = context.new_ticket()
         if not waiting.retry_at_s:
             waiting.obstacle = waits.GatheringInputs(_jobs(spec.needs))
-        stored = replication.stored(start)
-        order = GatherInputs(waiting.ticket, job.id, _hold_of(job), stored, sources, sites, bool(submitter))
+        order = GatherInputs(waiting.ticket, job.id, _hold_of(job), replication.stored(spec.inputs), sources, sites)
         order.absent = _not_given(asked, waiting.missing)
+        order.submission, order.submitted_ns = job.submission, int(job.submitted_at * 1e9)
+        if queue := spec.queue:
+            order.submitter, order.received = givers.ended.get(queue.submitter), queue.received
+            order.followed = [each for each in givers.ended.values() if each is not order.submitter]
         context.instruct(order)
+
+    def _find_givers(self, job: Job, spec: JobSpec, waiting: _Waiting) -> Givers:
+        """Keeps them from being removed. The members of an array come in a row, and mostly have the same ones."""
+        context = self._context
+        asked = job.submission, spec.input_path, spec.queue and spec.queue.follows, context.now_s, context.garbage_marks
+        if self._last_givers[0] != asked or self._last_givers[1].awaited:
+            self._last_givers = asked, givers_of(context, self._replication, job, spec)
+        waiting.followed = givers = self._last_givers[1]
+        for name in {*givers.ended, *givers.awaited}.difference(spec.needs):
+            waiting.unnamed.add(name)
+            self._needed_by[name][job.id] = None
+        return givers
 
     def _follow_copy(self, job: Job, waiting: _Waiting, copying: Copying) -> None:
         if copying.durable:
@@ -235,7 +264,9 @@ class Dependencies:
     def _release(self, job: Job, inputs: str) -> None:
         context, spec = self._context, self._context.tables.specs[job.id]
         context.before_change(job)
-        context.tables.specs.put(job.id, replace(spec, inputs=inputs, submitted_inputs=spec.inputs))
+        queue, beside = spec.queue, spans_of(sorted(self._waiting[job.id].followed.beside))
+        queue = replace(queue, beside=beside) if queue and queue.follows else queue
+        context.tables.specs.put(job.id, replace(spec, inputs=inputs, submitted_inputs=spec.inputs, queue=queue))
         context.garbage_marks += 1
         context.promise(job.id)
         spec = _without(spec, missing := self._waiting[job.id].missing)
@@ -254,7 +285,7 @@ class Dependencies:
         self._untracked.discard(job.id)
         if waiting and waiting.copying:
             self._replication.end(waiting.copying)
-        for name in self._context.tables.specs[job.id].needs:
+        for name in (*self._context.tables.specs[job.id].needs, *(waiting.unnamed if waiting else ())):
             self._needed_by[name].pop(job.id, None)
             if not self._needed_by[name]:
                 del self._needed_by[name]

@@ -1,21 +1,34 @@
-"""Whose files a batch script's dependency brings. Under a queue, a job finds all that those before it have done."""
+"""Whose changes a batch script gets. Under a queue, a job finds all that has happened before it could start.
+
+- It gets those of the jobs that it follows, whose results hold all that came before them.
+- A job that ended while it waited has had nothing. The jobs that it followed take its place, if they have ended.
+- A job that another has submitted also gets those of its side jobs that have ended. These are the jobs that its
+  submitter or an earlier leg has submitted, and that have submitted none, other than the members of its own array.
+  Each leg passes the side jobs that have yet to end on to the next, in `QueueJob.beside`, so no chain is ever walked.
+"""
 
 import os
-from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass, field
 from pathlib import PurePath
-from typing import NamedTuple
 
+from towline.batch.variables import file_name, known_id, user_of
 from towline.coordinator.state.context import Context
+from towline.coordinator.state.instructions import Followed
+from towline.coordinator.state.job_states import Ended
+from towline.coordinator.state.records import Job
+from towline.coordinator.state.replication import Replication
+from towline.coordinator.state.retention import submission_name
 from towline.protocol.base import JobId
-from towline.protocol.jobs import JobSpec
+from towline.protocol.jobs import JobSpec, Stored
+from towline.protocol.steps import numbers_in
+from towline.store.tree_history import Run
 
 
-class Changes(NamedTuple):
-    """How the output of `job` differs from the inputs of `since`, which is that job or an earlier one of its chain."""
-
-    job: JobId
-    since: JobId
-    directory: str  # where they go, in the directory of the job that takes them
+@dataclass
+class Givers:
+    ended: dict[JobId, Followed] = field(default_factory=dict)  # in the order of their ends
+    awaited: list[JobId] = field(default_factory=list)  # the job does not name them, but cannot start before they end
+    beside: list[int] = field(default_factory=list)  # the side jobs that have yet to end
 
 
 def why_not_followed(context: Context, spec: JobSpec) -> str:
@@ -31,34 +44,89 @@ def why_not_followed(context: Context, spec: JobSpec) -> str:
     return ""
 
 
-def changes_followed(context: Context, spec: JobSpec) -> Iterator[Changes]:
-    """Without those that the job has already, from its submitter or through another job that it follows."""
+def has_settled(context: Context, job: Job) -> bool:
+    """Whether it has ended, and its last files are no longer being copied or delivered."""
+    is_being_copied = job.exit is not None and not job.exit.is_missing
+    return bool(job.outcome) and not is_being_copied and not job.awaits_delivery(context.tables.specs[job.id])
+
+
+def givers_of(context: Context, replication: Replication, job: Job, spec: JobSpec) -> Givers:
+    givers, tables = Givers(), context.tables
     if not spec.queue:
-        return
-    jobs, specs = context.tables.jobs, context.tables.specs
+        return givers
+    ended, todo, seen = [], list(spec.queue.follows), set(spec.queue.follows)
+    for other in filter(None, map(tables.jobs.get, todo)):
+        theirs = tables.specs[other.id]
+        if not has_settled(context, other):
+            givers.awaited += [other.id] * (other.id in spec.queue.follows or other.origin == job.origin)
+        elif not theirs.waits:
+            ended += [_followed(context, replication, other, spec)] if _is_within(theirs, spec) else []
+        elif theirs.queue:
+            todo += (name for name in theirs.queue.follows if name not in seen)
+            seen.update(theirs.queue.follows)
+    for other in _side_jobs(context, job, spec.queue.submitter, seen):
+        if not has_settled(context, other):
+            givers.beside.append(int(other.id))
+            # Its script is over, so its changes have happened. A copy of them that is stuck stops no chain, though.
+            if other.exit and context.unix_s < other.exit.at + context.timing.patience_s:
+                givers.awaited.append(other.id)
+        elif not tables.specs[other.id].waits:
+            ended.append(_followed(context, replication, other, spec, is_named=False))
+    ended.sort(key=lambda each: (each.run.ended_ns, each.run.job))
+    givers.ended = {str(each.run.job): each for each in ended}
+    return givers
 
-    def followed_by(names: Iterable[JobId], is_passed: Callable[[JobId], bool] = bool) -> dict[JobId, None]:
-        """Directly, or through others that are passed."""
-        found, todo = dict[JobId, None](), list(names)
-        for name in todo:
-            if name in specs and is_passed(name) and (queue := specs[name].queue):
-                todo += (new := [each for each in queue.follows if each not in found])
-                found |= dict.fromkeys(new)
-        return found
 
-    def submitter_of(name: JobId) -> JobId:
-        return queue.submitter if name in specs and (queue := specs[name].queue) else ""
+def _side_jobs(context: Context, job: Job, submitter: JobId, followed: set[JobId]) -> list[Job]:
+    tables = context.tables
+    if not submitter or (caller := tables.jobs.get(submitter)) is None:
+        return []
+    queue = tables.specs[submitter].queue
+    names = list(map(str, numbers_in(queue.beside or ()))) if queue else []
+    for index in range(caller.calls_taken):
+        call = submission_name(caller.user, f"(call {index + 1} of job {caller.id})")
+        if call != job.origin and (submission := tables.submissions.get(call)):
+            names += submission.jobs
+    others = (tables.jobs.get(name) for name in names if name not in followed)
+    return [other for other in others if other and not other.calls_taken]
 
-    at_hand = {spec.queue.submitter, *followed_by([spec.queue.submitter])}
-    behind_those_not_run = followed_by(spec.queue.follows, lambda name: not jobs[name].incarnations)
-    named = (jobs[name] for name in {**spec.queue.follows, **behind_those_not_run} if name in jobs)
-    givers = [job.id for job in named if job.incarnations and job.outcome and job.id not in at_hand]
-    passed_on = followed_by(givers)
-    for name in (name for name in givers if name not in passed_on and _is_within(specs[name], spec)):
-        since = name
-        while (earlier := submitter_of(since)) and earlier not in at_hand:
-            since = earlier
-        yield Changes(name, since, str(PurePath(specs[name].input_path).relative_to(spec.input_path)))
+
+def _followed(context: Context, replication: Replication, job: Job, taker: JobSpec, is_named: bool = True) -> Followed:
+    assert isinstance(job.state, Ended)
+    spec = context.tables.specs[job.id]
+    run = Run(int(job.id), int(job.submitted_at * 1e9), int(job.state.at * 1e9))
+    run.earlier_tries = [int(name) for name in (*job.rerun_of, *(each.parent for each in spec.branchings))]
+    run.earlier_tries = run.earlier_tries if job.branch_point else run.earlier_tries[: len(job.rerun_of)]
+    run.delivered = [each.pattern for each in spec.deliveries]
+    result = replication.stored(job.result) if job.result else None
+    directory = spec.input_path.removeprefix(taker.input_path).lstrip("/") or "."
+    followed = Followed(run, replication.stored(spec.inputs), result, directory, is_named)
+    if queue := spec.queue:
+        id, user = known_id(spec, job.id, job.level), user_of(spec.env)
+        names = (file_name(each, spec, queue, id, user) for each in dict.fromkeys((queue.output, queue.error)) if each)
+        run.received, run.logs = queue.received, [os.fsencode(os.path.join(queue.directory, name)) for name in names]
+        if queue.follows and queue.beside is None:
+            _add_earlier_releases_chain(context, replication, spec, followed)
+    return followed
+
+
+def _add_earlier_releases_chain(context: Context, replication: Replication, spec: JobSpec, followed: Followed) -> None:
+    """Such a job's inputs say neither whose changes they hold nor, for a leg, which these are."""
+    assert spec.queue
+    specs, jobs, todo = context.tables.specs, context.tables.jobs, list(spec.queue.follows)
+    seen = set(todo)
+    for name in todo:
+        if name in specs and (queue := specs[name].queue):
+            todo += (each for each in queue.follows if each not in seen)
+            seen.update(queue.follows)
+    followed.run.ancestors = [int(name) for name in todo if name not in jobs or jobs[name].outcome]
+    if first := spec.queue.submitter:
+        followed.run.credited = int(first)
+        while first in specs and (queue := specs[first].queue) and queue.submitter:
+            first = queue.submitter
+        followed.first = replication.stored(specs[first].inputs) if first in specs else Stored(root="", sites=[])
+    elif len(spec.queue.follows) == 1 and not spec.input_from:
+        followed.run.credited = int(todo[0])
 
 
 def _is_within(inner: JobSpec, outer: JobSpec) -> bool:

@@ -11,9 +11,11 @@ from towline.protocol.base import Digest, JobId, Refusal
 from towline.protocol.delivery import Round, Target
 from towline.protocol.jobs import InputFrom, JobStatus, Stored
 from towline.protocol.orders import Order
+from towline.protocol.queue_job import Received
 from towline.protocol.site import ReleasePilot, RequestPilot
 from towline.protocol.store import Halt
 from towline.protocol.transfers import Urgency
+from towline.store.tree_history import Run
 
 SiteOrder = RequestPilot | ReleasePilot | Order
 
@@ -74,9 +76,21 @@ class AnnounceHalt:
 class Source:
     job: JobId
     output: Stored
-    pattern: str  # empty: what that job has changed
+    pattern: str
     directory: str
     inputs: Stored
+
+
+@dataclass(slots=True)
+class Followed:
+    """A job whose changes another is to get."""
+
+    run: Run
+    inputs: Stored
+    result: Stored | None  # None: it has not run
+    directory: str = "."  # from that of the other job
+    is_named: bool = True  # otherwise it is a side job
+    first: Stored | None = None  # see `Tracked.after`. It has no sites if that job is removed
 
 
 @dataclass(slots=True)
@@ -96,8 +110,12 @@ class GatherInputs:
     inputs: Stored
     sources: list[Source]
     sites: list[str]  # to write to, best first
-    is_an_output: bool = False  # `inputs` is another job's output, and no tree
     absent: Sequence[InputFrom] = ()  # what it would have taken from jobs that did not complete
+    submitter: Followed | None = None  # its result takes the place of `inputs`
+    followed: Sequence[Followed] = ()  # their changes come before the sources' files
+    submission: str = ""
+    submitted_ns: int = 0
+    received: Sequence[Received] = ()
 
 
 @dataclass(slots=True)

@@ -1,0 +1,343 @@
+"""Gives a directory the changes that another has had, each once, at its absolute path, and after those it built on.
+
+For each path in the other's history, the first of these rules that fits decides.
+1. If this directory has had all the writes, or its own template has filled the path, nothing happens.
+2. If all the new writes are appends or changes of mode, they are applied to this directory's file.
+3. If this directory has a write that the other has not had, and the two versions differ, the merge is refused. Jobs'
+   output files and known caches are exempt, and the later one stays.
+4. If the user's entry is not the one that the writers started from, and is newer than the write, it stays. If it is
+   older than even their submission, it was moved there at an unknown time, and the merge is refused.
+5. Otherwise the other's entry, or its absence, is taken as it is. A folder is removed or replaced only if it is empty.
+
+No content is copied. Where two files must be compared, the merge yields them, and is sent whether they are equal.
+"""
+
+from collections.abc import Generator, Iterable, Sequence
+from typing import TypeVar
+
+from msgspec.structs import replace
+
+from towline.protocol.base import Refusal
+from towline.protocol.queue_job import Received
+from towline.protocol.software import KNOWN_CACHE
+from towline.store.tree import FORGOTTEN, Directory, File, History, Write, is_within, parents_of
+from towline.store.tree_content import extents_within
+from towline.store.tree_history import ANY_SHAPE, Run, Tracked, look_of, mode_after, shape_of
+from towline.store.tree_namespace import Named, shown
+from towline.store.tree_patterns import Patterns
+from towline.store.tree_scan import MAX_ENTRIES
+
+_Result = TypeVar("_Result")
+Comparing = Generator[tuple[File, File], bool, _Result]
+
+
+def _is_among(job: int, spans: Iterable[tuple[int, int]]) -> bool:
+    return any(first <= job <= last for first, last in spans)
+
+
+class _Had:
+    """Whose changes one part of a directory has had, by merges or before it was submitted."""
+
+    def __init__(self, merged: set[int], receipts: list[Received], holders: list[Received], old: list[int]) -> None:
+        """`holders` are those of the `receipts` whose folders hold that part. FORGOTTEN stands for the `old` jobs."""
+        self._merged, self._receipts, self._holders = merged, receipts, holders
+        self._has_forgotten = {self.has(job) for job in old}
+        self.lacks_old_removals = not all(map(self.has_removals, old))
+
+    def has_removals(self, job: int) -> bool:
+        return job in self._merged or any(_is_among(job, each.whole) for each in self._receipts)
+
+    def has(self, job: int) -> bool:
+        if job == FORGOTTEN:
+            return False not in self._has_forgotten
+        return self.has_removals(job) or any(_is_among(job, each.without_removals) for each in self._receipts)
+
+    def has_part(self, job: int) -> bool:
+        return job == FORGOTTEN and len(self._has_forgotten) > 1
+
+    def doubts(self, job: int) -> list[bool]:
+        """For each receipt, whether it cannot tell."""
+        return [_is_among(job, each.unknown) for each in self._holders or self._receipts] or [True]
+
+
+class _Parts:
+    """A folder of `--writes` is updated by a fetch to any place, and so only its own receipt speaks for it."""
+
+    def __init__(self, side: Tracked, forgotten: list[int]) -> None:
+        self._side, self._forgotten, self._known = side, forgotten, dict[tuple[bytes, ...], _Had]()
+        self._written = set(side.files.paths.written if side.files.paths else ()) - {side.files.directory}
+        self._receipts = {each.directory: each for each in side.lineage.received}
+
+    def at(self, path: bytes) -> _Had:
+        top = self._side.files.directory
+        above = (each for each in (path, *parents_of(path)) if each in self._receipts)
+        key = tuple(each for each in above if is_within(each, top) or not is_within(path, top))
+        if key not in self._known:
+            is_apart = bool(key) and self._written.issuperset(key)
+            speaking = key if is_apart else {*key, *(self._receipts.keys() - self._written)}
+            receipts, holders = ([self._receipts[each] for each in folders] for folders in (speaking, key))
+            self._known[key] = _Had(self._side.had, receipts, holders, self._forgotten)
+        return self._known[key]
+
+
+class Merge:
+    def __init__(self, own: Tracked, other: Tracked, giver: Run, *, is_named: bool = True) -> None:
+        """Changes only `own`. A giver that nobody has named stops no job: in a clash, `own` keeps what it has."""
+        self._own, self._other, self._giver, self._is_named = own, other, giver, is_named
+        self._ours, self._theirs = _Parts(own, other.lineage.forgotten), _Parts(other, own.lineage.forgotten)
+        self._delivered = Patterns(giver.delivered)
+        self._taken: set[bytes] = set()
+        self._grown: dict[tuple[int, int], tuple[File | None, File]] = {}  # so that a file's names stay one file
+
+    def run(self) -> Comparing[None]:
+        """Raises Refusal, with a reason for the job to fail."""
+        own, other = self._own, self._other
+        self._remove_forgotten()
+        gone = {path for path in other.history if not other.at(path)}
+        for path in [*sorted(gone, reverse=True), *sorted(other.history.keys() - gone)]:
+            try:
+                yield from self._merge(path)
+            except Refusal:
+                if self._is_named:
+                    raise
+        self._link_again()
+        if len(own.files.entries) > MAX_ENTRIES:
+            raise Refusal(f"with the output of job {self._giver.job}, it would have more than {MAX_ENTRIES:,} files")
+        own.had |= other.had
+        ours, theirs = own.lineage, other.lineage
+        ours.tries, ours.forgotten = ours.tries | theirs.tries, sorted({*ours.forgotten, *theirs.forgotten})
+        ours.forgotten_shapes = dict(sorted([*ours.forgotten_shapes.items(), *theirs.forgotten_shapes.items()]))
+
+    def _merge(self, path: bytes) -> Comparing[None]:
+        own, theirs, there, had = self._own, self._other.history[path], self._other.at(path), self._ours.at(path)
+        if not (news := _lacked(theirs.writes, had)):
+            return
+        path = self._place_for(path) if there else path
+        if path in own.filled and not own.is_result:
+            return
+        mine, here = own.history.get(path), own.at(path)
+        if not (mine or own.files.travels(path)):  # it is only passed on
+            return self._put(path, there, theirs)
+        tries = {job for write in news for job in self._other.lineage.tries.get(write.job, ()) if had.has(job)}
+        if isinstance(there, File) and news[0].is_append and not tries:
+            # Lines do not bring back a file that another job has removed. They do if the user has moved it away.
+            if isinstance(here, File) or (here is None and (not mine or news[0].start == 0)):
+                return (yield from self._append(path, here, there, theirs, news))
+            if all(write.start == write.end for write in news):
+                return
+        rivals = self._rivals(path, theirs, tries)
+        if writers := [write for write in rivals if write.start < write.end or not write.is_append]:
+            if not (yield from self._wins(path, there, theirs, writers[-1])):
+                return
+        elif not mine or mine.writes[0].is_append:
+            users = mine.base if mine else here
+            if users and (yield from self._users_stays(path, users, there, theirs, news)):
+                return
+        if isinstance(there, File) and (mode := mode_after(rivals, there.mode)) != there.mode:
+            there = replace(there, mode=mode)
+        self._put(path, there, theirs)
+
+    def _rivals(self, path: bytes, theirs: History, tries: set[int]) -> list[Write]:
+        """This side's writes that the other has not built on."""
+        mine, here = self._own.history.get(path), self._own.at(path)
+        if not mine or (isinstance(here, File) and look_of(here) == look_of(theirs.base)):
+            return []
+        if here is None and mine.base is None and theirs.base is None and theirs.first not in self._own.had:
+            return []  # a scratch file of that name has come and gone
+        had = self._theirs.at(path)
+        return [write for write in mine.writes if not had.has(write.job) and write.job not in tries]
+
+    def _wins(self, path: bytes, there: Named | None, theirs: History, rival: Write) -> Comparing[bool]:
+        here, write = self._own.at(path), theirs.writes[-1]
+        is_exempt = theirs.is_log or self._own.history[path].is_log or KNOWN_CACHE.fullmatch(shown(path))
+        if is_exempt or (isinstance(here, Directory) and isinstance(there, Directory)):
+            return write.at_ns > rival.at_ns
+        if (yield from _are_equal(here, there)):
+            return False
+        raise Refusal(
+            f"{_name_of(rival)} and {_name_of(write)} each give it a different {self._shown(path)}, and neither"
+            " followed the other. Give each job its own file, or let one depend on the other"
+        )
+
+    def _users_stays(
+        self, path: bytes, users: Named, there: Named | None, theirs: History, news: list[Write]
+    ) -> Comparing[bool]:
+        """If it does, it gets the lines that jobs have appended since the user wrote it."""
+        write, had = news[0], self._ours.at(path)
+        is_base = look_of(users) == look_of(theirs.base) and theirs.base and users.mtime_ns == theirs.base.mtime_ns
+        if isinstance(users, Directory) or is_base or look_of(users) == look_of(there):
+            return False
+        if self._may_hold_part(path, news) and (yield from _is_start_of(users, there)):
+            return False
+        if users.mtime_ns > write.at_ns:
+            later, here = [each for each in news if each.at_ns > users.mtime_ns], self._own.at(path)
+            if later and isinstance(here, File) and isinstance(there, File):
+                self._grow(path, here, there, theirs, later)
+            return True
+        if theirs.first == write.job and had.has(write.job):  # a plain fetch has left only this removal undone
+            return True
+        may_be_a_jobs = theirs.first != write.job and (had.has(theirs.first) or any(had.doubts(theirs.first)))
+        was_moved_here = users.mtime_ns < theirs.since_ns and not may_be_a_jobs
+        if not was_moved_here or write.at_ns > self._own.lineage.submitted_ns or theirs.is_log:
+            return False
+        if (yield from _are_equal(users, there)) or (yield from _are_equal(users, theirs.base)):
+            return False
+        raise self._in_doubt(path, write, "whether you put yours there before or after that")
+
+    def _may_hold_part(self, path: bytes, news: list[Write]) -> bool:
+        """Whether some of these writes may have reached the user's file though no receipt says so."""
+        had, inside = self._ours.at(path), path.removeprefix(self._other.files.directory + b"/")
+        is_delivered = bool(self._delivered) and self._delivered.choose(inside)
+        return is_delivered or any(any(had.doubts(write.job)) for write in news)
+
+    def _append(
+        self, path: bytes, here: File | None, there: File, theirs: History, news: list[Write]
+    ) -> Comparing[None]:
+        mine, had = self._own.history.get(path), self._ours.at(path)
+        held = mine.base if mine and not had.has_part(news[0].job) else here
+        if isinstance(held, File) and held.size_bytes > news[0].start and look_of(held) != look_of(theirs.base):
+            first, (shorter, longer) = news[0], sorted((held, there), key=lambda each: each.size_bytes)
+            is_unsure = self._may_hold_part(path, news)
+            if had.has_part(first.job):  # equal lines of other jobs must not pass for these
+                is_unsure = news == theirs.writes[-len(news) :] and not self._rivals(path, theirs, set())
+            is_unknown = all(had.doubts(first.job)) and first.at_ns < self._own.lineage.submitted_ns
+            if is_unsure and (look_of(held) == look_of(there) or (yield from _is_start_of(shorter, longer))):
+                rest = (replace(each, start=max(each.start, shorter.size_bytes)) for each in news)
+                news = [each for each in rest if each.start <= each.end]
+            elif (is_unknown or had.has_part(first.job)) and first.start < news[-1].end and not theirs.is_log:
+                raise self._in_doubt(path, first, "which of those lines yours has already")
+        self._grow(path, here, there, theirs, news)
+
+    def _grow(self, path: bytes, here: File | None, there: File, theirs: History, news: list[Write]) -> None:
+        if here is None and news[0].start > 0 and all(write.start == write.end for write in news):
+            return
+        start = here or replace(there, size_bytes=0, extents=[])
+        size_bytes, extents, moved = start.size_bytes, list(start.extents), []
+        for write in news:
+            shift = size_bytes - write.start
+            extents += (replace(e, offset=e.offset + shift) for e in extents_within(there, write.start, write.end))
+            moved.append(replace(write, start=size_bytes, end=(size_bytes := write.end + shift)))
+        mine = self._own.history.get(path)
+        if not mine and look_of(here) == look_of(theirs.base) and moved == theirs.writes:
+            grown = there
+        else:
+            mtime_ns = max(start.mtime_ns, there.mtime_ns)
+            grown = File(there.path, mode_after(news, start.mode), mtime_ns, size_bytes, extents)
+        _, grown = self._grown.setdefault((id(here), id(there)), (here, grown))
+        history = mine or History(here, [], news[0].job, self._own.lineage.submitted_ns)
+        is_log = history.is_log or theirs.is_log
+        self._put(path, grown, replace(history, writes=[*history.writes, *moved], is_log=is_log))
+
+    def _place_for(self, path: bytes) -> bytes:
+        """Where a folder of the other's is a link here, its files go through the link."""
+        files, (parent, _, name) = self._own.files, path.rpartition(b"/")
+        if parent == files.directory or isinstance(files.entries.get(parent), Directory):
+            return path
+        if (end := files.resolve(parent)) != parent and files.travels(parent) and not files.travels(end):
+            raise self._no_folder(parent)
+        return end + b"/" + name
+
+    def _put(self, path: bytes, entry: Named | None, history: History) -> None:
+        own, files = self._own, self._own.files
+        if not files.travels(path):
+            own.elsewhere.pop(path, None)
+            own.elsewhere |= {path: entry} if entry else {}
+        elif not isinstance(entry, Directory) and (names := files.names_in(path)):
+            if entry:
+                raise Refusal(
+                    f"{_name_of(history.writes[0])} has replaced the folder {self._shown(path)}, which also holds"
+                    f" {shown(names[0])} from you or another job. Move that away, or let one job depend on the other"
+                )
+        elif entry:
+            self._make_parents(path)
+            files.put(path, entry)
+            self._taken.add(path)
+        elif path in files.entries:
+            files.remove(path)
+        own.history[path] = history
+        own.filled.discard(path)
+
+    def _make_parents(self, path: bytes) -> None:
+        files, missing = self._own.files, []
+        for parent in parents_of(path):
+            there = files.entries.get(parent)
+            if parent == files.directory or isinstance(there, Directory):
+                break
+            if there:
+                raise self._no_folder(parent)
+            missing.append(parent)
+        for parent in reversed(missing):
+            like = self._other.files.entries.get(parent)
+            files.put(parent, like if isinstance(like, Directory) else Directory(b"", mtime_ns=self._giver.ended_ns))
+
+    def _link_again(self) -> None:
+        """A file that has come, or has grown, under one name is the same file under its others."""
+        entries = self._own.files.entries
+        for names in self._other.other_names.values():
+            file = self._other.files.entries[names[0]]
+            if any(name in self._taken and entries[name] is file for name in names):
+                entries |= {name: file for name in names if look_of(entries.get(name)) == look_of(file)}
+        for old, new in self._grown.values():
+            names = self._own.other_names.pop(id(old), []) if old else []
+            if written := next((name for name in names if entries.get(name) is new), None):
+                self._own.other_names[id(new)] = names
+                for name in (name for name in names if entries.get(name) is old):
+                    self._put(name, new, self._own.history[written])
+
+    def _remove_forgotten(self) -> None:
+        """Deals with the files that may be left from a job whose successor's removal the other has forgotten."""
+        own, other, shapes = self._own, self._other, self._other.lineage.forgotten_shapes
+        if not shapes or own.had.issuperset(other.lineage.forgotten):
+            return
+        for path in sorted(own.files.entries.keys() - other.files.entries.keys() - other.history.keys(), reverse=True):
+            until_ns = max(shapes.get(shape_of(path), -1), shapes.get(ANY_SHAPE, -1))
+            is_old = own.files.entries[path].mtime_ns <= until_ns and other.files.travels(path)
+            if not is_old or path in own.filled or not self._ours.at(path).lacks_old_removals:
+                continue
+            removal = Write(other.lineage.forgotten[-1], until_ns, is_removal=True)
+            if mine := own.history.get(path):
+                if all(self._theirs.at(path).has(write.job) for write in mine.writes):
+                    self._put(path, None, replace(mine, writes=[removal]))
+            elif self._is_named:
+                raise Refusal(
+                    f"nothing shows any more whether a job before job {self._giver.job} has removed"
+                    f" {self._shown(path)}. Remove that file, or `touch` it if it is to stay, and submit this job again"
+                )
+
+    def _in_doubt(self, path: bytes, write: Write, what: str) -> Refusal:
+        return Refusal(
+            f"{_name_of(write)} has changed {self._shown(path)}, and nothing shows {what}. Fetch job {self._giver.job}"
+            " to its directory first, see that the file is as you want it, and submit this job again"
+        )
+
+    def _no_folder(self, path: bytes) -> Refusal:
+        return Refusal(
+            f"the output of job {self._giver.job} goes into {self._shown(path)}, which is no directory of its own"
+        )
+
+    def _shown(self, path: bytes) -> str:
+        return shown(path.removeprefix(self._own.files.directory + b"/"))
+
+
+def _lacked(writes: Sequence[Write], had: _Had) -> list[Write]:
+    """A removal that a plain fetch has left undone is made up for, unless a later write has come since."""
+    first, news = writes[0], [write for write in writes if not had.has(write.job)]
+    is_undone = first.is_removal and not had.has_removals(first.job) and news == writes[1:]
+    return list(writes) if is_undone else news
+
+
+def _are_equal(one: Named | None, other: Named | None) -> Comparing[bool]:
+    if isinstance(one, File) and isinstance(other, File):
+        return one.size_bytes == other.size_bytes and (one.extents == other.extents or (yield one, other))
+    return look_of(one) == look_of(other)
+
+
+def _is_start_of(start: Named, file: Named | None) -> Comparing[bool]:
+    if not (isinstance(start, File) and isinstance(file, File) and 0 < start.size_bytes <= file.size_bytes):
+        return False
+    cut = replace(file, size_bytes=start.size_bytes, extents=extents_within(file, 0, start.size_bytes))
+    return (yield from _are_equal(start, cut))
+
+
+def _name_of(write: Write) -> str:
+    return "an earlier job" if write.job == FORGOTTEN else f"job {write.job}"

@@ -1,0 +1,86 @@
+"""Random graphs of batch jobs must see, and leave, what they would in one plain directory.
+
+`GRAPH_SEEDS=0:100 scripts/test tests/end_to_end/test_job_graphs.py` tries more of them.
+"""
+
+import re
+import subprocess
+
+import pytest
+
+from tests.end_to_end.test_directives import me  # noqa: F401
+from tests.end_to_end.test_stand_ins import sh  # noqa: F401
+from tests.support.command import shared_home  # noqa: F401
+from tests.support.job_graphs import SHOW, Plain, draw_graph, expected, script_of, seeds, sorted_lines
+from tests.support.lab import wait_until
+from towline.client import Client
+
+
+def set_up(directory, graph):
+    Plain.at_start().write_to(directory)
+    for number, job in enumerate(graph):
+        text = f"#!/bin/sh\n#SBATCH -n 1 -o seen{number}\numask 22\n{SHOW}{script_of(job.changes)}"
+        (directory / f"job{number}").write_text(text)
+
+
+def in_shell(directory, script):
+    done = subprocess.run(["sh", "-ec", f"umask 22\n{script}"], cwd=directory, check=True, capture_output=True)
+    return sorted_lines(done.stdout.decode().splitlines())
+
+
+def dependency(job, ids):
+    return f"-d afterok:{':'.join(ids[each] for each in job.parents)}" if job.parents else ""
+
+
+def check_what_each_saw(directory, graph):
+    """A job may also have had others that happened to end in time, but then it has had all of their changes."""
+    for number, job in enumerate(graph):
+        text = (directory / f"seen{number}").read_text()
+        had = set(map(int, re.findall(r"d/ran(\d+):", text)))
+        assert had >= job.ancestors
+        assert sorted_lines(text.splitlines()) == expected(graph, had, number), number
+    assert in_shell(directory, SHOW) == expected(graph, range(len(graph)))
+
+
+@pytest.mark.parametrize("seed", seeds(2))
+def test_through_submit_and_fetch(me, seed):  # noqa: F811
+    set_up(me.cwd, graph := draw_graph(seed))
+    ids = []
+    with Client(me.home) as client:
+        for number, job in enumerate(graph):
+            for each in job.returns:
+                client.replay_changes(*client.wait([ids[each]]), me.cwd)
+            in_shell(me.cwd, script_of(job.edits))
+            script = me.cwd / f"job{number}"
+            script.write_text(script.read_text().replace("-n 1", f"-n 1 {dependency(job, ids)}"))
+            ids += me("submit", script.name).stdout.split()
+    me("wait", *ids)
+    for number, job in enumerate(graph):
+        seen = me("cat", ids[number], f"seen{number}").stdout
+        assert sorted_lines(seen.splitlines()) == expected(graph, job.ancestors, number), number
+    me("fetch", ids[-1], "../last")
+    assert in_shell(me.cwd / "../last", SHOW) == expected(graph, {*graph[-1].ancestors, len(graph) - 1})
+
+
+@pytest.mark.parametrize("seed", seeds(2))
+def test_through_the_stand_ins(me, sh, seed):  # noqa: F811
+    set_up(me.cwd, graph := draw_graph(seed + 10_000))
+    ids = []
+    for number, job in enumerate(graph):
+        for each in job.returns:
+            wait_until(lambda each=each: not sh(f"squeue -h -j {ids[each]}"), 300)
+        in_shell(me.cwd, script_of(job.edits))
+        ids.append(sh(f"sbatch --parsable {dependency(job, ids)} job{number}"))
+    wait_until(lambda: not sh(f"squeue -h -j {','.join(ids)}"), 300)
+    assert sh(f"sacct -n -o State -j {','.join(ids)}").split() == ["COMPLETED"] * len(ids)
+    check_what_each_saw(me.cwd, graph)
+
+
+@pytest.mark.parametrize("seed", seeds(2))
+def test_from_inside_a_job_under_run(me, seed):  # noqa: F811
+    set_up(me.cwd, graph := draw_graph(seed + 20_000, has_user=False))
+    ids = [f"$id{number}" for number in range(len(graph))]
+    calls = (f"id{n}=$(sbatch --parsable {dependency(job, ids)} job{n})\n" for n, job in enumerate(graph))
+    (me.cwd / "all").write_text("#!/bin/sh\n#SBATCH -n 1\n" + "".join(calls))
+    me("run", "all")
+    check_what_each_saw(me.cwd, graph)

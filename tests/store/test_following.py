@@ -1,0 +1,203 @@
+"""What a job gets from those that it follows: each one's own change, once and in order."""
+
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from tests.store.followed_jobs import Queue
+from tests.support.job_graphs import TABLE, Inode, clock, draw_graph, expected, seeds
+from towline.protocol.base import Refusal
+from towline.store import tree_history
+from towline.store.tree import encode_tree
+from towline.store.tree_join import Join, Output
+from towline.store.tree_namespace import Namespace
+
+
+@pytest.fixture
+def queue():
+    return Queue()
+
+
+@pytest.fixture
+def short_memory(monkeypatch):
+    monkeypatch.setattr(tree_history, "SPARE_WRITES", -(10**6))
+
+
+def test_each_job_of_a_random_graph_sees_what_one_directory_would_show_it():
+    for seed in seeds(600):
+        queue, graph = Queue(), draw_graph(seed, 9)
+        for number, job in enumerate(graph):
+            for each in job.returns:
+                queue.bring_back(queue.jobs[each], *graph[each].changes)
+            queue.directory.apply(job.edits)
+            ended = queue.submit(*job.changes, after=[queue.jobs[each] for each in job.parents])
+            assert ended.saw.shown() == expected(graph, job.ancestors, number), (seed, number)
+        assert not queue.comparisons, seed
+
+
+def test_so_does_each_job_that_another_has_submitted():
+    for seed in seeds(400):
+        queue, graph = Queue(), draw_graph(seed, 9, has_user=False)
+        for number, job in enumerate(graph):
+            submitter, *others = [queue.jobs[each] for each in job.parents] or [None]
+            ended = queue.submit(*job.changes, submitter=submitter, after=others)
+            assert ended.saw.shown() == expected(graph, job.ancestors), (seed, number)
+
+
+def test_a_history_that_is_forgotten_may_refuse_a_job_but_never_misleads_one(short_memory):
+    refused, tried = 0, seeds(400)
+    for seed in tried:
+        queue, graph, draw = Queue(), draw_graph(seed, 9, has_user=False), random.Random(seed)
+        try:
+            for number, job in enumerate(graph):
+                after = [queue.jobs[each] for each in job.parents]
+                submitter = after.pop() if after and draw.random() < 0.7 else None
+                ended = queue.submit(*job.changes, submitter=submitter, after=after)
+                assert ended.saw.shown() == expected(graph, job.ancestors), (seed, number)
+        except Refusal:
+            refused += 1
+    assert refused < len(tried) / 4
+
+
+@pytest.mark.parametrize("other", ["rewrite", "remove", "symlink", "folder"])
+def test_unordered_jobs_that_leave_different_versions_are_both_named(queue, other):
+    one, two = queue.submit(("rewrite", "d/a", "one")), queue.submit((other, "d/a", "two"))
+    with pytest.raises(Refusal, match="job 1 and job 2 each give it a different d/a"):
+        queue.submit(after=[one, two])
+
+
+def test_equal_versions_logs_and_caches_are_no_clash(queue):
+    def changes(word):
+        return ("rewrite", "d/a", "same"), ("replace", "log", word), ("folder", "__pycache__", word)
+
+    one, two = (queue.submit(*changes(word), logs=[b"/run/log"]) for word in ("one", "two"))
+    last = queue.submit(after=[two, one])
+    assert [last.read(path) for path in ("d/a", "log", "__pycache__/x")] == [["same"], ["two"], ["two"]]
+
+
+def test_a_clash_with_a_side_job_keeps_the_submitters_version_and_takes_the_rest(queue):
+    first = queue.submit()
+    side = queue.submit(("rewrite", "d/a", "side"), ("append", TABLE, "side"), submitter=first)
+    leg = queue.submit(("rewrite", "d/a", "leg"), submitter=first)
+    last = queue.submit(submitter=leg, beside=[side])
+    assert (last.read("d/a"), last.read(TABLE)) == (["leg"], ["first", "side"])
+
+
+def test_a_mode_and_an_unordered_change_of_content_both_arrive(queue):
+    one, two = queue.submit(("chmod", "d/a", "")), queue.submit(("rewrite", "d/a", "new"))
+    for order in ([one, two], [two, one]):
+        last = queue.submit(after=order)
+        assert (last.read("d/a"), last.saw["d/a"].mode) == (["new"], 0o750)
+
+
+def test_what_the_user_has_written_since_stays_and_gets_later_lines(queue):
+    one = queue.submit(("rewrite", "d/a", "job"), ("remove", "d/b", ""), ("chmod", TABLE, ""))
+    queue.directory.apply([("replace", path, "user") for path in ("d/a", "d/b", TABLE)])
+    two = queue.submit(("append", "d/a", "later"), submitter=one)
+    last = queue.submit(after=[two])
+    assert [last.read(path) for path in ("d/a", "d/b", TABLE)] == [["user", "later"], ["user"], ["user"]]
+    assert last.saw[TABLE].mode == 0o750
+
+
+def test_an_old_file_that_was_moved_into_place_needs_a_fetch_first(queue):
+    queue.directory.replace("saved", "saved")
+    one = queue.submit(change := ("rewrite", "d/a", "spoilt"))
+    saved = queue.directory["d/a"] = queue.directory.pop("saved")
+    with pytest.raises(Refusal, match=r"job 1 has changed d/a.*Fetch job 1"):
+        queue.submit(after=[one])
+    queue.directory.replace("d/a", "")
+    queue.bring_back(one, change)
+    queue.directory["d/a"] = saved
+    assert queue.submit(after=[one]).read("d/a") == ["saved"]
+
+
+def test_removals_that_a_plain_fetch_left_undone_are_made_up_for(queue):
+    one = queue.submit(("remove", "d/a", ""), ("remove", "d/c", ""), row := ("append", TABLE, "row"))
+    queue.bring_back(one, row, level="without_removals")
+    last = queue.submit(after=[one])
+    assert [last.read(path) for path in ("d/a", "d/c", TABLE)] == [None, None, ["first", "row"]]
+
+
+def test_without_receipts_lines_come_once_or_the_job_is_refused(queue):
+    one, two = (queue.submit(("append", TABLE, word), ("append", TABLE, "more")) for word in ("one", "two"))
+    queue.bring_back(one, ("append", TABLE, "one"), level="unknown")
+    assert queue.submit(after=[one]).read(TABLE) == ["first", "one", "more"]
+    queue.bring_back(two, ("append", TABLE, "two"), level="unknown")
+    with pytest.raises(Refusal, match="job 2 has changed d/table"):
+        queue.submit(after=[two])
+
+
+def test_a_folder_goes_only_once_it_is_empty(queue):
+    removes, replaces, fills = (queue.submit((how, "d/c", "1")) for how in ("remove", "symlink", "fill"))
+    for order in ([removes, fills], [fills, removes]):
+        last = queue.submit(after=order)
+        assert (last.read("d/c/x"), last.read("d/c/n1")) == (None, ["1"])
+    with pytest.raises(Refusal, match="job 2 has replaced the folder d/c, which also holds n1"):
+        queue.submit(after=[fills, replaces])
+
+
+def test_a_reruns_files_take_the_place_of_the_first_trys(queue):
+    first = queue.submit(row := ("append", TABLE, "row"), ("rewrite", "d/a", "half"))
+    again = queue.submit(row, ("rewrite", "d/a", "whole"), earlier_tries=[1])
+    last = queue.submit(after=[first, again])
+    assert (last.read(TABLE), last.read("d/a")) == (["first", "row"], ["whole"])
+    queue.bring_back(first, row)
+    assert queue.submit(after=[again]).read(TABLE) == ["first", "row"]
+
+
+def test_a_written_folder_passes_through_a_job_that_does_not_carry_it(queue):
+    queue.directory |= {"/scratch": Inode("d"), "/scratch/day": Inode("f", b"0\n")}
+    one = queue.submit(("append", "/scratch/day", "30"), written=[b"/scratch"])
+    two = queue.submit(after=[one])
+    assert two.read("/scratch/day") is None
+    assert queue.submit(after=[two], written=[b"/scratch"]).read("/scratch/day") == ["0", "30"]
+
+
+def test_a_drop_after_delivery_is_no_write_and_its_addresses_are_passed_on(queue):
+    first = queue.submit(("replace", "kept", "1"), ("replace", "changed", "1"))
+    drops, writes = queue.submit(after=[first]), queue.submit(("rewrite", "changed", "2"), after=[first])
+    queue.chunks[address := "f" * 64] = b"1\n"
+    for entry in drops.result.entries:
+        if entry.path in (b"kept", b"changed"):
+            entry.extents = [replace(each, chunk=address) for each in entry.extents]
+    last = queue.submit(after=[drops, writes])
+    assert (last.read("changed"), last.saw["kept"].extents[0].chunk, queue.comparisons) == (["2"], address, 0)
+
+
+def test_files_that_are_taken_by_a_pattern_undo_no_change_of_a_job_that_is_followed(queue):
+    followed = queue.submit(("remove", "d/a", ""), ("rewrite", "d/b", "new"))
+    other = queue.submit(("replace", "taken", "yes"))
+    join = Join(merged := queue.submit(after=[followed]).inputs)
+    join.add("job 2", Output(Namespace(other.result), other.inputs), "*", ".")
+    plain = queue.plain_of(tree := join.tree())
+    assert ("d/a" in plain, plain["d/b"].data, plain["taken"].data) == (False, b"new\n", b"yes\n")
+    assert (tree.history, tree.had, tree.supplied) == (merged.history, [1], tree.given)
+
+
+def chain_of(queue, legs, files):
+    """Each leg adds a row, and replaces the files of the one before by others."""
+    for leg in range(legs):
+        changes = [(how, f"r{n}-{leg + up}", "x") for n in range(files) for how, up in (("remove", 0), ("replace", 1))]
+        queue.submit(*changes, ("append", TABLE, str(leg)), submitter=queue.jobs[-1] if leg else None)
+    return queue.jobs
+
+
+def test_a_late_legs_inputs_are_at_most_twice_as_large_as_an_early_ones(queue, monkeypatch):
+    monkeypatch.setattr(tree_history, "SPARE_WRITES", 0)
+    legs = chain_of(queue, 60, 100)
+    assert len(encode_tree(legs[-1].inputs)) <= 2 * len(encode_tree(legs[1].inputs))
+    assert legs[-1].read(TABLE) == ["first", *map(str, range(59))]
+
+
+def test_only_a_merge_that_needs_a_forgotten_removal_is_refused(queue, short_memory):
+    queue.directory.replace("notes", "mine")
+    notes = queue.directory.pop("notes")
+    first, *_, last = chain_of(queue, 8, 1)
+    queue.directory["notes"] = notes
+    assert queue.submit(after=[last]).read("notes") == ["mine"]
+    queue.bring_back(first, ("replace", "r0-1", "x"), ("append", TABLE, "0"))
+    with pytest.raises(Refusal, match="has removed r0-1"):
+        queue.submit(after=[last])
+    queue.directory["r0-1"].mtime_ns = next(clock)
+    assert queue.submit(after=[last]).read(TABLE) == ["first", *map(str, range(8))]

@@ -1,0 +1,59 @@
+"""A chain of legs that the last release has begun, whose inputs do not say who wrote what."""
+
+import json
+import subprocess
+
+import pytest
+
+from tests.support.lab import wait_until
+from tests.upgrade.releases import uninstall
+
+LEG = """#!/bin/sh
+#SBATCH -n 1
+[ $1 != 3 ] || {{ echo waiting; until [ -e {hurry} ]; do sleep 0.2; done; }}
+echo leg$1 >>table
+rm -f cold restart.*; echo $1 >restart.$1
+[ $1 = 5 ] || sbatch -Q -J leg$(($1 + 1)) leg $(($1 + 1))
+"""
+LOOK = "echo col[d] restart.*; cut -d ' ' -f 1 table"
+
+
+@pytest.mark.parametrize("commit", ["1d6c495b"])
+def test_the_rest_of_the_chain_and_its_followers_get_each_change_once(old, new, hurry, tmp_path):
+    def sh(code):
+        env = {**new.env, "PATH": f"{tmp_path}/stand-ins:/usr/bin:/bin"}
+        return subprocess.check_output(["sh", "-ec", code], cwd=new.cwd, env=env, text=True, input="").strip()
+
+    (new.cwd / "leg").write_text(LEG.format(hurry=hurry))
+    (new.cwd / "look").write_text(f"#!/bin/sh\n#SBATCH -n 1\n{LOOK}")
+    sh("touch cold restart.0; echo head >table")
+    try:
+        old("submit", "-n", 1, "true")
+        old("stand-ins", tmp_path / "stand-ins")
+        sh("sbatch -J leg1 leg 1")
+        wait_until(lambda: "leg3" in sh("squeue -h -o %j") and (new.cwd / "restart.2").exists(), 300)
+        wait_until(lambda: "waiting" in old("logs", "leg3").stdout, 300)
+        third = json.loads(old("status", "leg3", "--json").stdout)["id"]
+        early = sh(f"sbatch --parsable -d afterok:{third} look")
+        old("hold", third)
+    finally:
+        old("down")
+    uninstall(old)
+    try:
+        new("up")
+        new("stand-ins", tmp_path / "stand-ins")
+        hurry.touch()
+        new("release", third)
+        for job in (early, "leg4", "leg5"):
+            new("wait", job)
+        last = json.loads(new("status", "leg5", "--json").stdout)["id"]
+        new("wait", late := sh(f"sbatch --parsable -d afterok:{last} look"))
+        rows = ["head", *(f"leg{number}" for number in range(1, 6))]
+        assert new("logs", early).stdout.split() == ["col[d]", "restart.3", *rows[:4]]
+        assert new("logs", late).stdout.split() == ["col[d]", "restart.5", *rows]
+        wait_until(lambda: not sh("squeue -h") and (new.cwd / "restart.5").exists(), 300)
+        assert sh(LOOK).split() == ["col[d]", "restart.5", *rows]
+        assert set(sh("sacct -n -X -S now-1day -o State").split()) == {"COMPLETED"}
+        assert not list(new.cwd.glob("*.yours*"))
+    finally:
+        new("down")
