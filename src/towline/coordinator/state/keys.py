@@ -101,6 +101,7 @@ def _comparable(spec: JobSpec) -> JobSpec:
         spec.queue = replace(
             spec.queue, array_id="", follows=follows, received=[], beside=None, copy=None, names_in_folders=[]
         )
+        spec.queue.callers_limits = {}  # no user's key has any, and a fingerprint can hold only keys that are text
     if spec.content_id:
         spec.software_id = ""
     if spec.needs_id:
