@@ -52,10 +52,9 @@ def test_a_members_next_leg_gets_nothing_of_the_other_members(me, gates):  # noq
 
 
 def test_a_follower_gets_the_checkpoint_of_a_job_that_was_cancelled_while_held(me, gates):  # noqa: F811
-    write(me, f"{HEAD}\necho warm | tee state; {gate(gates / 'never')}")
+    write(me, f"{HEAD}\ntouch state; {gate(gates / 'never')}")
     [first] = me("submit", "job.slurm").stdout.split()
-    wait_until(lambda: "warm" in me("logs", first).stdout, 300)
-    me("checkpoint", first)
+    wait_until(lambda: "state" in me("ls", first).stdout, 300)
     me("hold", first)
     wait_until(lambda: json.loads(me("status", first, "--json").stdout)["state"] == "queued", 300)
     me("cancel", first)

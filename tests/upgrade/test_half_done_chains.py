@@ -10,7 +10,7 @@ from tests.upgrade.releases import uninstall
 
 LEG = """#!/bin/sh
 #SBATCH -n 1
-[ $1 != 3 ] || {{ echo waiting; until [ -e {hurry} ]; do sleep 0.2; done; }}
+[ $1 != 3 ] || {{ touch waiting; until [ -e {hurry} ]; do sleep 0.2; done; }}
 echo leg$1 >>table
 rm -f cold restart.*; echo $1 >restart.$1
 [ $1 = 5 ] || sbatch -Q -J leg$(($1 + 1)) leg $(($1 + 1))
@@ -32,7 +32,7 @@ def test_the_rest_of_the_chain_and_its_followers_get_each_change_once(old, new, 
         old("stand-ins", tmp_path / "stand-ins")
         sh("sbatch -J leg1 leg 1")
         wait_until(lambda: "leg3" in sh("squeue -h -o %j") and (new.cwd / "restart.2").exists(), 300)
-        wait_until(lambda: "waiting" in old("logs", "leg3").stdout, 300)
+        wait_until(lambda: "waiting" in old("ls", "leg3").stdout, 300)
         third = json.loads(old("status", "leg3", "--json").stdout)["id"]
         early = sh(f"sbatch --parsable -d afterok:{third} look")
         old("hold", third)
