@@ -86,3 +86,24 @@ def test_a_flag_that_the_first_leg_removed_stays_removed_for_a_job_that_takes_th
     me("wait", last := me("logs", *completed(me, "job.slurm")).stdout.strip())
     [job] = completed(me, "--input-from", f"{last}:*", "-n", 1, "--", "sh", "-c", "echo col[d] war[m]")
     assert me("logs", job).stdout == "col[d] warm\n"
+
+
+DAY = "echo $(($(cat day 2>/dev/null) + 30)) >new; mv new day; cat day"
+
+
+@pytest.mark.parametrize(("options", "days"), [([], "30 60 90"), (["--array", "1-3%1"], "30 30 30")])
+def test_members_of_a_scripts_own_array_that_run_in_turn_go_on_from_each_other(me, options, days):  # noqa: F811
+    write(me, f"{HEAD} -a 1-3%1\n{DAY}")
+    ids = completed(me, *(words := ["--key", days, *options, "job.slurm"]))
+    assert [me("logs", each).stdout.strip() for each in ids] == days.split()
+    assert completed(me, *words) == ids
+
+
+def test_so_do_those_that_a_job_submits_even_past_one_that_is_cancelled(me, gates):  # noqa: F811
+    write(me, f"{HEAD}\n{gate(gates / 'go')}; {DAY}", "turns")
+    write(me, f"{HEAD}\nsbatch -a 1-3%1 turns")
+    completed(me, "job.slurm")
+    me("cancel", "turns:2")
+    (gates / "go").touch()
+    me("wait", "turns:3")
+    assert me("logs", "turns:3").stdout == "60\n"

@@ -77,6 +77,7 @@ def queue_job(request: Request, members: Sequence[int], submitted_in: str) -> Qu
         directory=os.path.normpath(os.path.join(submitted_in, request.directory)),
         umask=request.umask,
         signal=request.signal,
+        in_turn=request.in_turn,
         exported=sorted(request.exports),
     )
 

@@ -47,6 +47,7 @@ class Request:
     components: list[Component] = field(default_factory=lambda: [Component()])
     name: str = ""
     array: str = ""
+    in_turn: bool = False  # as in `QueueJob`
     time_s: float | None = None
     signal: EarlySignal | None = None
     follows: dict[str, Ending] = field(default_factory=dict)  # by each job's id, as the script writes it
@@ -129,7 +130,7 @@ def add_dependencies(request: Request, text: str) -> None:
 
 def set_array(request: Request, text: str) -> None:
     try:
-        parse_array(text)
+        request.in_turn = parse_array(text)[1] == 1
     except ValueError as error:
         raise CannotTake(f"cannot be used: {error}") from None
     request.array = text

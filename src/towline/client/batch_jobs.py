@@ -159,6 +159,7 @@ def read_batch_script(job: Job) -> tuple[Job, BatchScript | None]:
     job.env = {each: literal(value) for each, value in exported.items() if value is not None} | job.env
     job.name = job.name or literal(request.name)
     job.time = job.time or (f"{request.time_s:f}s" if request.time_s else None)
+    request.in_turn &= not (job.array or job.templates or "{" in str(job.input))  # such members are copies
     job.array = job.array or request.array or None
     request.array = job.array or ""
     for field in ("output", "error") if queue == "pbs" else ():  # qsub takes a directory too

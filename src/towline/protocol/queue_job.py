@@ -55,6 +55,7 @@ class QueueJob(Record, omit_defaults=True):
     modules_home: str = ""  # of the submitter's module system, if the script calls it
     exported: list[str] = []  # those of `JobSpec.env` that the queue was asked to pass on
     signal: EarlySignal | None = None
+    in_turn: bool = False  # its own array has %1, so the coordinator lets each member follow the one before
     array_id: JobId = ""  # that of the array's first member. The coordinator sets it
     # Those of `JobSpec.needs` that a dependency names. As on a shared file system, the job finds what they changed.
     follows: dict[JobId, Ending] = {}

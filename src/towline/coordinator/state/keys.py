@@ -98,10 +98,14 @@ def _comparable(spec: JobSpec) -> JobSpec:
     spec.datasets = [replace(each, root="") for each in spec.datasets]
     if spec.queue:
         follows = {} if spec.needs_id else spec.queue.follows
+        if spec.queue.in_turn and (first := spec.queue.array_id):  # the coordinator has added the member before
+            spec.needs = [job for job in spec.needs if int(job) < int(first)]
+            follows = {job: ending for job, ending in follows.items() if int(job) < int(first)}
         spec.queue = replace(
             spec.queue, array_id="", follows=follows, received=[], beside=None, copy=None, names_in_folders=[]
         )
         spec.queue.callers_limits = {}  # no user's key has any, and a fingerprint can hold only keys that are text
+        spec.queue.in_turn = False
     if spec.content_id:
         spec.software_id = ""
     if spec.needs_id:

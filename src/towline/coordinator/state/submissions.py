@@ -275,6 +275,7 @@ class Submissions:
             job = replace(job, delivery=first_record(context, job, spec)) if spec.deliveries else job
             if spec.queue and spec.member is not None and not spec.queue.array_id:
                 spec = replace(spec, queue=replace(spec.queue, array_id=str(tables.meta.next_job - index)))
+                spec = _in_turn(spec, job.id) if index else spec
             tables.meta.next_job += 1
             tables.specs.put(job.id, _needing(spec, repeats) if repeats and spec.waits else spec)
             where = " and ".join(self._replication.holders(spec.inputs))
@@ -307,7 +308,7 @@ class Submissions:
         tables.submissions.put(name, Submission(jobs=jobs, level=LEVEL, asked_in=tables.meta.revision))
         for each, spec in zip(jobs, specs, strict=True):
             job = Job(each, caller.user, context.unix_s, name, Queued())
-            tables.specs.put(each, spec)
+            tables.specs.put(each, spec if each == jobs[0] else _in_turn(spec, each))
             context.narrate(job, "submitted", f"submitted by the script of job {caller.id}")
             introduce(context, self._replication, job)
             context.promise(each)
@@ -324,6 +325,15 @@ class Submissions:
 
 def _key_of_call(caller: Job, call: int) -> str:
     return f"(call {call + 1} of job {caller.id})"
+
+
+def _in_turn(spec: JobSpec, job: JobId) -> JobSpec:
+    """Under a queue, members that run one at a time each find what the one before has left."""
+    if not (spec.queue and spec.queue.in_turn):
+        return spec
+    before, least = str(int(job) - 1), spec.needs_at_least
+    queue = replace(spec.queue, follows={**spec.queue.follows, before: "any"})
+    return replace(spec, queue=queue, needs=[*spec.needs, before], needs_at_least=None if least is None else least + 1)
 
 
 def _inherited_roots(starts: Sequence[Start], puts: Sequence[list[UserEvent]]) -> Iterator[Digest]:
