@@ -57,6 +57,12 @@ def test_local_jobs_are_saved_first_if_the_sites_will_lose_each_other(change):
     assert change.to_vacate == list("abcd")
 
 
+def test_jobs_are_saved_first_if_their_pilots_will_find_no_agent(change):
+    change.after.sites["b"].agents[0].address = "other.invalid:1"
+    change.after.sites["d"].daemons = "batch"
+    assert change.to_vacate == ["b", "d"]
+
+
 def test_a_server_that_leaves_its_list_or_its_bucket_gives_up_its_store(home, change):
     before, after = (each.sites["a"].stores for each in (change.before, change.after))
     before[0].address = after[0].address = "unix:store"

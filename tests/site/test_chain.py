@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 import pytest
 
-from towline.deploy.chains import hand_over, start_chains
+from towline.deploy.chains import hand_over, has_standby, start_chains, stop_chains
 from towline.host.home import Home
 from towline.host.services import services
 from towline.host.turns import Turns
@@ -230,8 +230,10 @@ def test_no_job_is_queued_beside_login_daemons_whose_addresses_the_same_edit_has
         list(start_chains(home, chosen, []))
 
 
-def test_an_edit_queues_one_successor_and_leaves_the_running_job_alone(tmp_path, monkeypatch):
-    listing = [Listed(id="0-first-a", state="running", nodes=1)]
+@pytest.fixture
+def queue(monkeypatch):
+    """The listing of a queue that starts no job."""
+    listing = []
 
     async def poll(_):
         return listing
@@ -245,15 +247,20 @@ def test_an_edit_queues_one_successor_and_leaves_the_running_job_alone(tmp_path,
 
     monkeypatch.setattr(Jobs, "poll", poll)
     monkeypatch.setattr(Jobs, "submit", submit)
-    monkeypatch.delattr(Jobs, "cancel")
     monkeypatch.setattr("towline.net.sockets.listens", listens)
     monkeypatch.setattr("towline.deploy.chains._QUEUED_FOR_S", 0)
+    return listing
+
+
+def test_an_edit_queues_one_successor_and_leaves_the_running_job_alone(tmp_path, queue, monkeypatch):
+    monkeypatch.delattr(Jobs, "cancel")
+    queue.append(Listed(id="0-first-a", state="running", nodes=1))
     take(turns := turns_in(tmp_path), "0-first-a")
     turns.wanted.touch()
     turns.started_with.write_text("what the running job has read")
     for _ in range(2):
         hand_over(turns)
-    assert [job.id for job in listing] == ["0-first-a", "1-first-b"]
+    assert [job.id for job in queue] == ["0-first-a", "1-first-b"]
     assert turns.wanted.exists() and turns.started_with.read_text() == "what the running job has read"
 
 
@@ -263,3 +270,21 @@ def test_down_stay_on_one_login_node_keeps_the_others_from_queueing_the_daemons(
     (tmp_path / "run/stay-down-another-login-node").touch()
     with pytest.raises(Refusal, match="up --resume"):
         list(start_chains(home, [each for each in services(home.deployment) if each.site == "west"], []))
+
+
+def test_a_standby_outlasts_the_stop_for_an_upgrade_and_is_called_in_place_of_a_new_job(tmp_path, queue, monkeypatch):
+    async def cancel(_, jobs):
+        queue[:] = [job for job in queue if job not in jobs]
+
+    monkeypatch.setattr(Jobs, "cancel", cancel)
+    turns = turns_in(tmp_path)
+    assert not has_standby(turns) and not has_standby(turns)
+    (standby,) = queue
+    turns.started_with.write_bytes(turns.home.file.read_bytes())
+    turns.spares_standby.touch()
+    stop_chains(turns.home)
+    assert queue == [standby] and not turns.is_called(standby.id)
+    list(start_chains(turns.home, [each for each in services(turns.home.deployment) if each.site == "west"], []))
+    assert queue == [standby] and turns.is_called(standby.id)
+    stop_chains(turns.home)
+    assert not queue

@@ -10,6 +10,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Iterator
 from pathlib import Path
 from typing import assert_never
 
@@ -68,6 +69,9 @@ class _Site:
                 return survey.reach(request.addresses, request.token)
             case requests.TrySsh():
                 Ssh.parse(request.via).run(["true"], timeout_s=_SSH_WITHIN_S)
+            case requests.Reserve():
+                (home := self.home).deployment = msgspec.toml.decode(request.file, type=Deployment)
+                return chains.has_standby(Turns(home, self.name))
             case requests.Update():
                 return self._update(request)
             case requests.Stop():
@@ -191,7 +195,8 @@ class _Site:
         if in_batch and turns.wanted.exists() and not resumes:
             chains.hand_over(turns)
         else:
-            self._run(hosts, "down")
+            with self._sparing_standby() if in_batch else contextlib.nullcontext():
+                self._run(hosts, "down")
             replicas = [each for each in services(home.deployment) if each.kind == "coordinator"]
             logs = [each.log(home) for each in replicas if each.site == self.name and awaits_vote]
             sizes = {log: log.stat().st_size if log.exists() else 0 for log in logs}
@@ -199,6 +204,15 @@ class _Site:
         for log, size in sizes.items():
             _await_vote(log, size)
         self._note(msgspec.structs.replace(applied, from_turn=from_turn))
+
+    @contextlib.contextmanager
+    def _sparing_standby(self) -> Iterator[None]:
+        if (turns := Turns(self.home, self.name)).folder.exists():
+            turns.spares_standby.touch()
+        try:
+            yield
+        finally:
+            turns.spares_standby.unlink(missing_ok=True)
 
     def _updated(self) -> requests.Updated:
         home, applied = self.home, self._applied()
@@ -240,7 +254,8 @@ class _Site:
             self._note(None)
         else:
             self._link_command()  # first, or a service manager would wait with the old release, and start that
-            self._run(hosts, "down", "--stay")
+            with self._sparing_standby():
+                self._run(hosts, "down", "--stay")
             for marker in supervisor.all_stay_down_markers(home):
                 replace_file(marker, _FOR_UPGRADE)
         if has_pilots:

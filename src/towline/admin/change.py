@@ -76,15 +76,16 @@ class Change:
 
     @property
     def to_vacate(self) -> list[str]:
-        """The sites whose pilots will end at a time when `towline down` there could no longer save their jobs."""
-        return [
-            name
-            for name, site in self.before.sites.items()
-            if site.provider and (name in self.leaving or (self.parts_sites and self._ends_pilots(name)))
-        ]
+        """The sites whose pilots will be lost in a way that leaves `towline down` unable to save their jobs."""
+        return [name for name, site in self.before.sites.items() if site.provider and self._loses_pilots(name)]
 
-    def _ends_pilots(self, name: str) -> bool:
-        return isinstance(self.before.sites[name].provider, LocalConfig) or not self.after.sites[name].provider
+    def _loses_pilots(self, name: str) -> bool:
+        old, new = self.before.sites[name], self.after.sites.get(name)
+        if new is None or (self.parts_sites and isinstance(old.provider, LocalConfig)):
+            return True
+        # A pilot looks for its agent only where the file that it started with says.
+        known = {each.address for each in old.agents}
+        return old.daemons != new.daemons or known.isdisjoint(each.address for each in new.agents)
 
     def problems(self, losing: Collection[str], retired: Collection[str], *, is_upgrade: bool) -> Iterator[str]:
         """Why it cannot be made in one go.

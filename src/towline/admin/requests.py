@@ -78,6 +78,12 @@ class TrySsh(_Request):
     via: str
 
 
+class Reserve(_Request):
+    """For daemons in batch jobs: replies whether a job now stands by to run them. What runs is left alone."""
+
+    file: bytes  # the deployment.toml that says how to queue it
+
+
 class Update(_Request):
     """Has the daemons run with these files. They restart unless `applied` is what they run with. -> `Updated`."""
 
@@ -101,7 +107,7 @@ class CheckHost(_Request):
     """Replies with what `doctor` finds of the site's disks and queue."""
 
 
-Request = CheckHost | Inspect | Survey | StopListening | Reach | TrySsh | Update | Stop
+Request = CheckHost | Inspect | Survey | StopListening | Reach | TrySsh | Reserve | Update | Stop
 
 
 class Reply(Config):

@@ -4,12 +4,14 @@
 2. Jobs that could not be saved later are saved and held.
 3. Sites restart one at a time, each only once the coordinator has the ones before it back. A site is left running if
    nothing that it reads has changed. If one fails, all go back to the file that the coordinators ran with.
-4. While a site's daemons wait in its queue, no other site that runs is restarted.
+4. While a site's daemons wait in its queue, no other site that runs is restarted. If they must change at a chosen
+   moment, nothing begins until a job stands by for them.
 5. For an upgrade, all jobs are held, all sites stop, and all start with the new release.
 6. Once the service is whole, the jobs are released.
 """
 
 import tempfile
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Literal
 
@@ -20,7 +22,7 @@ from towline.admin import paused, service, upgrading
 from towline.admin.accounts import read_accounts
 from towline.admin.change import IF_GONE, Change, coordinating_sites, is_in_batch, safe_order, settings_read_at
 from towline.admin.release import release_id
-from towline.admin.requests import Applied, Inspect, Inspected, Reach, Stop, Update, Updated
+from towline.admin.requests import Applied, Inspect, Inspected, Reach, Reserve, Stop, Update, Updated
 from towline.admin.routes import hosts_of
 from towline.admin.visit import Tell, Visit
 from towline.coordinator.control.mirrored import MAX_SITES
@@ -121,6 +123,11 @@ class Rollout:
                 )
 
     def run(self, *, hold: bool = True) -> None:
+        reserve = Reserve(file=self._home.file.read_bytes())
+        if late := [
+            each for each in filter(self._needs_standby, self._order) if not self._visits[each].ask(reserve, bool)
+        ]:
+            raise _waiting_for_queue(late)
         if self.is_upgrade:
             self._upgrade(hold)
         else:
@@ -143,10 +150,7 @@ class Rollout:
         if self._queued:
             if before.is_led:
                 paused.resume(self._home, self._earlier)
-            raise Refusal(
-                f"the change is not finished, since the daemons' job at {', '.join(sorted(self._queued))} waits in its "
-                "queue. What ran before goes on meanwhile. Run `towline apply` again once that job has started"
-            )
+            raise _waiting_for_queue(self._queued)
         if self._by_hand:
             self._tell(
                 f"nothing was sent to {', '.join(self._by_hand)}. For each, run `towline add-site SITE --ssh HOST`, "
@@ -169,23 +173,26 @@ class Rollout:
             self._tell(f"saving and holding the jobs at {', '.join(sites)}")
             paused.vacate(self._home, self._earlier, sites)
 
+    def _needs_standby(self, name: str) -> bool:
+        """Whether the site cannot be left to take the new file whenever its queue happens to start a job."""
+        change, found = self._change, self._found[name]
+        if not (is_in_batch(change.after, name) and found.file) or self._is_current(name):
+            return False
+        if self.is_upgrade:
+            return not self._is_stopped
+        return found.is_running and (change.parts_sites or found.leaves_data or not is_in_batch(change.before, name))
+
     def _restart_sites(self) -> None:
         change, restarted = self._change, set[str]()
         for name in [name for name in self._order if name not in self._sent]:
-            found = self._found[name]
-            if (stops := found.is_running and not self._is_current(name)) and not is_in_batch(change.after, name):
+            found, is_last = self._found[name], name in coordinating_sites(change.after)
+            hands_over = is_in_batch(change.after, name) and not (is_last or self._needs_standby(name))
+            if found.is_running and not self._is_current(name) and not hands_over:
                 if self._queued:
                     continue
                 if restarted and not self._health.silence and not change.parts_sites:
                     service.require_stores(self._earlier, restarted)
             self.update(name)
-            if name in self._queued and stops and not is_in_batch(change.before, name):
-                raise Refusal(
-                    f"the daemons' job at {name} waits in its queue, and the site would be down meanwhile: apply this "
-                    "edit when the queue is free, or name a quicker partition in `daemon_options`"
-                )
-            while name in self._queued and change.parts_sites:  # that job would be cut off until the others follow
-                self.update(name)
             if name in change.before.sites and not (found.is_running and name in self._health.absent):
                 restarted.add(name)
 
@@ -267,6 +274,13 @@ class Rollout:
         except Refusal as refusal:
             raise Refusal(f"{refusal}\nThe upgrade is not finished: run `towline apply` again", refusal.code) from None
         self.outcomes.update(dict.fromkeys(self._queued, "upgraded"))
+
+
+def _waiting_for_queue(sites: Iterable[str]) -> Refusal:
+    return Refusal(
+        f"the change is not finished, since the daemons' job at {', '.join(sorted(sites))} waits in its queue. "
+        "What ran before goes on meanwhile. Run `towline apply` again once that job has started"
+    )
 
 
 def settings_digest(home: Home, site: str) -> str:

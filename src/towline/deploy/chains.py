@@ -17,8 +17,9 @@ from towline.host.turns import Turns
 from towline.net import credentials, sockets
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import Deployment
+from towline.protocol.providers import Listed
 from towline.protocol.strict_sites import Turn
-from towline.site.chain.jobs import Jobs, live, of_kind, turn_of
+from towline.site.chain.jobs import STANDBY, Jobs, live, of_kind, standbys, turn_of
 from towline.site.chain.life import Life, doubt_about, end_the_dead, probe
 from towline.site.providers.base import QueueError
 
@@ -55,6 +56,11 @@ def start_chains(home: Home, chosen: Sequence[Service], nodes_off: Sequence[str]
 def hand_over(turns: Turns) -> None:
     """Queues a job that takes over with the home's present file. The one that runs goes on until then."""
     _run(_start(turns, replaces=True))
+
+
+def has_standby(turns: Turns) -> bool:
+    """Queues a standby if there is none, and returns whether it soon runs. The next start or hand-over calls it."""
+    return _run(_await_standby(turns))
 
 
 def started_chains(home: Home) -> list[Turns]:
@@ -109,7 +115,9 @@ async def _start(turns: Turns, *, replaces: bool = False) -> str:
             " or cancel the queue's jobs that are named towline-daemons-*"
         )
     await _prepare(turns)
-    waiting = live(of_kind(listing, number, "first"))
+    waiting = _uncalled(turns, listing) or live(of_kind(listing, number, "first") + of_kind(listing, number, STANDBY))
+    if waiting and waiting[0] in standbys(listing):
+        turns.call(waiting[0].id)
     first, began_s = waiting[0].id if waiting else await jobs.submit(number, "first"), now_s()
     for wait_s in growing_waits(5.0):
         await asyncio.sleep(0.25 + wait_s)
@@ -128,6 +136,27 @@ async def _start(turns: Turns, *, replaces: bool = False) -> str:
         if now_s() > began_s + _START_WITHIN_S:
             break
     raise Refusal(f"the daemons of {turns.site} are still starting, and are left to: see {turns.home.path / 'logs'}")
+
+
+def _uncalled(turns: Turns, listing: list[Listed]) -> list[Listed]:
+    return [job for job in standbys(listing) if not turns.is_called(job.id)]
+
+
+async def _await_standby(turns: Turns) -> bool:
+    jobs, began_s = Jobs(turns.home, turns.site), now_s()
+    turns.folder.mkdir(exist_ok=True)
+    waiting = _uncalled(turns, await jobs.poll())
+    name = waiting[0].id if waiting else await jobs.submit(turns.newest_number(), STANDBY)
+    for wait_s in growing_waits(5.0):
+        job = next((each for each in await jobs.poll() if each.id == name), None)
+        if job and job.state == "ended":
+            raise Refusal(f"the daemons' next job did not start: {job.detail}")
+        if job and job.state == "running":
+            return True
+        if now_s() > began_s + _QUEUED_FOR_S:
+            break
+        await asyncio.sleep(0.25 + wait_s)
+    return False
 
 
 async def _prepare(turns: Turns) -> None:
@@ -156,6 +185,8 @@ async def _stop(turns: Turns) -> None:
     turns.wanted.unlink(missing_ok=True)
     for wait_s in growing_waits(3.0):
         listing = await jobs.poll()
+        if turns.spares_standby.exists():
+            listing = [job for job in listing if job not in _uncalled(turns, listing)]
         is_late = now_s() > began_s + 2 * supervisor.GRACE_S  # until then, the running one may end in good order
         await jobs.cancel([job for job in listing if is_late or job.state != "running"])
         if (empty_looks := 0 if live(listing) else empty_looks + 1) == 2:

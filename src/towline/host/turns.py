@@ -29,6 +29,7 @@ class Turns:
         self.folder = home.path / "run" / f"batch-{site}"
         self.wanted = self.folder / "wanted"  # exists from `towline up` until `towline down`
         self.started_with = self.folder / "deployment.toml"  # as the newest turn read it, or else as it was at `up`
+        self.spares_standby = self.folder / "spares-standby"  # exists while `apply` runs `towline down`
 
     @classmethod
     def all_in(cls, home: Home) -> list["Turns"]:
@@ -42,6 +43,13 @@ class Turns:
 
     def lock_file(self, job: str) -> Path:
         return self.folder / f"{job}.lock"
+
+    def call(self, job: str) -> None:
+        """Lets a standby job go on to take a turn."""
+        self.lock_file(job).touch()
+
+    def is_called(self, job: str) -> bool:
+        return self.lock_file(job).name in os.listdir(self.folder)
 
     def newest_number(self) -> int:
         return max(self._numbers(), default=0)

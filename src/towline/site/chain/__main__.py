@@ -15,9 +15,13 @@ from towline.net.interfaces import fastest_address
 from towline.protocol.base import Refusal
 from towline.site.chain.keeper import Keeper
 
+_LOOK_EVERY_S = 0.5
+
 
 async def keep(args: argparse.Namespace) -> None:
     turns = Turns(Home(args.home), args.site)
+    while "-standby" in args.pilot and not turns.is_called(args.pilot):  # it reads deployment.toml only after this
+        await asyncio.sleep(_LOOK_EVERY_S)
     site = turns.home.deployment.sites.get(args.site)
     if site is None or site.daemons != "batch" or not turns.wanted.exists():
         raise Refusal(f"the daemons of {args.site} are no longer to run in batch jobs")

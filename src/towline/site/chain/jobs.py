@@ -3,11 +3,17 @@
 The job of turn N queues two more. `N-next` may start once half of its time is over, and `N-spare` as soon as it has
 ended, as by a preemption. `towline up` queues `N-first`. Whichever starts takes a turn, and cancels those of earlier
 turns only after it has queued its own two, so the queue is never left empty.
+
+Where the daemons must change at a chosen moment, as in an upgrade, `towline apply` first queues a *standby*. That job
+waits on its node until it is called, so the site does not wait for its queue while it is down.
 """
 
 import asyncio
+import hashlib
 import math
+import os
 import secrets
+import sys
 import time
 from collections.abc import Awaitable
 from functools import cached_property
@@ -24,6 +30,7 @@ from towline.site.providers.pbs import PbsProvider
 from towline.site.providers.slurm import SlurmProvider
 
 _CORES = 4
+STANDBY = f"standby{hashlib.sha256(os.fsencode(sys.prefix)).hexdigest()[:4]}"  # another release must not call it
 T = TypeVar("T")
 
 
@@ -57,6 +64,11 @@ def turn_of(job: Listed) -> int:
 
 def of_kind(listing: list[Listed], number: int, kind: str) -> list[Listed]:
     return [job for job in listing if job.id.startswith(f"{number}-{kind}-")]
+
+
+def standbys(listing: list[Listed]) -> list[Listed]:
+    """Those of this installation. One that has been called keeps its name."""
+    return [job for job in live(listing) if f"-{STANDBY}-" in job.id]
 
 
 def live(listing: list[Listed]) -> list[Listed]:
