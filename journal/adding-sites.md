@@ -50,12 +50,9 @@ listed, so a new setting restarts everything until someone shows that it need no
 
 ## Not tried
 
-A real PBS, three coordinators, and daemons on a second login node.
+A real PBS, and daemons on a second login node.
 
-## Suspected, and not reproduced
+## What came later
 
-A model that read the code named these. Removing a site, resuming an upgrade, three coordinators and adopting a site that was made by hand have never been run.
-
-- `Rollout.remove` stops a site without checking that its results have a copy elsewhere. The files stay on its disk.
-- `_Site._run` drops stderr when a command exits 0, so `down`'s warning that a job could not be checkpointed does not reach the user.
-- If an adopted site's `up` fails and its file is unchanged, its daemons stay stopped, with the error shown.
+`apply` at first knew only the file that it wanted. [Safe changes](safe-changes.md) has what that lost, and the design that replaced it.
+One suspicion of a model that read the code is left: if an adopted site's `up` fails and its file is unchanged, its daemons stay stopped, with the error shown.

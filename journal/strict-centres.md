@@ -71,4 +71,4 @@ One run of each, with the tests' sshd and Slurm, whose compute nodes have no way
 | `--daemons batch` | It exits 1 but keeps the site, since only the login node's route is checked. The restarted coordinator then waits for that site's store, and an upgrade stops half way. |
 | Both | `add-site` had not returned after nine minutes. The cause is not known; `doctor` waits ten for its test pilot. |
 
-Suspected by a model that read the code, and not reproduced: `down --stay` marks only one host, so cron on another could start the site during a backup; and no lock on a store's own path backs up the hand-over.
+Suspected by a model that read the code, and not reproduced: no lock on a store's own path backs up the hand-over.
