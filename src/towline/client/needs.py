@@ -124,7 +124,7 @@ def _namesakes(spec: JobSpec, own: Sequence[JobStatus], received: Received) -> l
     had = {str(id) for first, last in received.whole for id in range(first, last + 1)}
     had.update(id for each in namesakes for id in each.rerun_of)  # their reruns stand for them
     lacking = [each for each in namesakes if each.input_path == spec.input_path and each.id not in had]
-    last_fetched = _last_fetched_without_marks(namesakes, received.directory)
+    last_fetched = _last_fetched_without_marks(lacking, received.directory)
     followed = {each.id for each in lacking if int(each.id) > last_fetched}
     return [each.id for each in namesakes if each.state not in ENDED or each.id in followed]
 
@@ -132,7 +132,7 @@ def _namesakes(spec: JobSpec, own: Sequence[JobStatus], received: Received) -> l
 def _last_fetched_without_marks(jobs: Sequence[JobStatus], directory: bytes) -> int:
     """Earlier releases recorded only who wrote each file, and took the last such job to stand for those before it."""
     written = written_by_runs(directory) | load_record(directory).written if jobs else {}
-    fetched = {each.job for each in written.values() if not each.is_interim}
+    fetched = {each.job for each in written.values() if not (each.is_interim or each.deployment)}
     return max((int(each.id) for each in jobs if identity_of(each) in fetched), default=0)
 
 
