@@ -12,3 +12,6 @@ crashes.
 **Fix.** It also records the caller's umask and soft limits, which take the place of the bundle's.
 
 **Test.** `tests/end_to_end/test_same_job.py`, `test_submit_the_stand_in_and_a_job_make_the_same_job`.
+
+**A bug in the first form of the fix.** The limits have numbers as keys, which a spec's fingerprint cannot hold, so each `remove` of such a job ended the
+coordinator's term. They are now left out of it. `test_a_job_that_another_has_submitted_can_be_removed` covers that.

@@ -5,6 +5,7 @@ import json
 import pytest
 
 from tests.end_to_end.test_directives import completed, me, write  # noqa: F401
+from tests.end_to_end.test_stand_ins import sh  # noqa: F401
 from tests.support.command import shared_home  # noqa: F401
 from tests.support.lab import wait_until
 from towline.protocol.queue_calls import alias_of
@@ -124,3 +125,38 @@ def test_a_rerun_follows_the_jobs_of_its_own_calls(me, gate):  # noqa: F811
     me("wait", me("rerun", "--from-checkpoint", job).stdout.strip())
     me("wait", alias_of(job, 1))
     assert me("logs", alias_of(job, 1)).stdout == "done\n"
+
+
+def test_no_spare_leg_runs_after_a_success(me):  # noqa: F811
+    write(
+        me,
+        """#!/bin/sh
+        #SBATCH -n 1
+        id=$SLURM_JOB_ID
+        for spare in 1 2 3; do id=$(sbatch --parsable -d afternotok:$id --wrap 'echo again'); done
+        sbatch -Q -d afterany:$id --wrap 'echo cleared up'""",
+    )
+    assert me("run", "job.slurm").stdout == "cleared up\n"
+
+
+def test_a_spare_leg_that_a_poll_has_seen_starts_no_other(me, sh):  # noqa: F811
+    spare = sh("sbatch --parsable -d afternotok:$(sbatch --parsable --wrap true) --wrap true")
+    wait_until(lambda: not sh("squeue -h"), 300)
+    assert "was not needed" in me("wait", sh(f"sbatch --parsable -d afternotok:{spare} --wrap true"), status=1).stderr
+
+
+@pytest.mark.parametrize(("failing", "printed"), [(2, "rescued\n"), (0, "")])
+def test_one_failed_member_starts_the_rescue_of_an_array(me, failing, printed):  # noqa: F811
+    write(me, f"#!/bin/sh\n#SBATCH -a 1-3\n[ $SLURM_ARRAY_TASK_ID != {failing} ]")
+    array = me("submit", "job.slurm").stdout.split()[0]
+    write(me, f"#!/bin/sh\n#SBATCH -d afternotok:{array}\necho rescued", "rescue")
+    write(me, "#!/bin/sh\n#SBATCH -n 1\nsbatch -Q rescue", "caller")
+    assert me("run", "rescue", status=int(not printed)).stdout == me("run", "caller").stdout == printed
+
+
+def test_a_job_that_another_has_submitted_can_be_removed(me):  # noqa: F811
+    write(me, "#!/bin/sh\n#TOWLINE -n 1\nsbatch --wrap true")
+    [job] = completed(me, "job.slurm")
+    me("wait", alias_of(job, 0))
+    me("remove", job, alias_of(job, 0))
+    assert "no job" in me("status", alias_of(job, 0), status=1).stderr

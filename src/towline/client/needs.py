@@ -16,7 +16,7 @@ from towline.client.placeholders import Values, fill
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.jobs import ENDED, InputFrom, JobSpec, JobStatus
 from towline.protocol.queue_ids import parse_id
-from towline.protocol.queue_job import Ending, Received
+from towline.protocol.queue_job import Ending, Received, dependencies_of
 from towline.store.tree_patterns import Patterns
 
 _PATTERN = r"(?:[^:]|:[\d?*]{1,2}:[\d?*]{1,2})+"  # with the colons of a time of day, as in WRF's names
@@ -86,12 +86,16 @@ class Needs:
         With a dependency, `received` is what the input directory has had.
         """
         if spec.queue:
-            spec.queue.follows = {
-                each.id: ending for word, ending in self._follows.items() for each in _named_by(word, jobs, own)
-            }
+            spec.queue.follows, groups = dependencies_of(
+                ([each.id for each in _named_by(word, jobs, own)], ending) for word, ending in self._follows.items()
+            )
+            spec.queue.one_must_fail = [ids for ids in groups if not any(self.is_settled(id, "notok") for id in ids)]
+            undecided = {id for ids in spec.queue.one_must_fail for id in ids}
             namesakes = _namesakes(spec, own, received) if self.is_singleton and received else []
             follows = dict.fromkeys(namesakes, _ANY) | spec.queue.follows
-            spec.queue.follows = {id: ending for id, ending in follows.items() if not self.is_settled(id, ending)}
+            spec.queue.follows = {
+                id: ending for id, ending in follows.items() if id in undecided or not self.is_settled(id, ending)
+            }
         named = (job.id for word in self._plain_words for job in jobs[word])
         spec.needs = list(dict.fromkeys((*named, *(spec.queue.follows if spec.queue else ()))))
         spec.input_from = []

@@ -1,11 +1,24 @@
 """What a batch script has asked of Slurm or PBS, besides what any job can ask. The package `batch` fills it in."""
 
+from collections.abc import Iterable, Sequence
 from typing import Literal
 
 from towline.protocol.base import JobId, Record
 
 Queue = Literal["slurm", "pbs"]
 Ending = Literal["ok", "notok", "any"]  # as in the queues' afterok, afternotok and afterany
+
+
+def dependencies_of(named: Iterable[tuple[Sequence[JobId], Ending]]) -> tuple[dict[JobId, Ending], list[list[JobId]]]:
+    """Takes the jobs that each word of a dependency names. Returns `follows` and `one_must_fail` for `QueueJob`."""
+    follows, one_must_fail = dict[JobId, Ending](), []
+    for jobs, ending in named:
+        if ending == "notok" and len(jobs) > 1:
+            one_must_fail.append(list(jobs))
+            follows |= {job: follows.get(job, "any") for job in jobs}
+        else:
+            follows |= dict.fromkeys(jobs, ending)
+    return follows, one_must_fail
 
 
 class EarlySignal(Record):
@@ -59,6 +72,8 @@ class QueueJob(Record, omit_defaults=True):
     array_id: JobId = ""  # that of the array's first member. The coordinator sets it
     # Those of `JobSpec.needs` that a dependency names. As on a shared file system, the job finds what they changed.
     follows: dict[JobId, Ending] = {}
+    # The members of each array that `afternotok` names. In `follows` any ending will do for them.
+    one_must_fail: list[list[JobId]] = []
     # For a job with a dependency: what the submitted directory, and each folder of `--writes`, has had from other jobs.
     received: list[Received] = []
     # The coordinator sets this once the job's inputs hold those changes, which earlier releases did not. It has the

@@ -165,6 +165,11 @@ class NeededJobEnded(Cause, frozen=True):
         return f"it needs job {self.job}{' to fail' * (how == 'completed')}, which {how}"
 
 
+class FollowsUnneeded(Cause, frozen=True):
+    words = "it follows job {job}, which was not needed"
+    job: JobId
+
+
 class TooFewCompleted(Cause, frozen=True):
     words = "it needs at least {least} of {needed} to complete, and {missing} did not"
     least: int
@@ -209,10 +214,16 @@ StopCause = (
     | DataDestroyed
     | TieLost
     | NeededJobEnded
+    | FollowsUnneeded
     | TooFewCompleted
     | NeededOutputDestroyed
     | InputsRefused
 )
+
+
+def was_not_needed(cause: object) -> bool:
+    """Whether the job stood by for a failure that did not come. So it has neither succeeded nor gone wrong."""
+    return isinstance(cause, FollowsUnneeded) or (isinstance(cause, NeededJobEnded) and cause.outcome == "completed")
 
 
 class FilesNotStored(Cause, frozen=True):

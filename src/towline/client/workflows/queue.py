@@ -73,6 +73,8 @@ class Queue:
         """Taking such a job's changes again would undo what has been removed, renamed or put back since its end."""
         if not (entry := self.ledger.get(id)) or not entry.has_ended:
             return False
+        if ending == "notok" and not entry.started_at:  # the coordinator knows whether it was merely not needed
+            return False
         return ending == "any" or (ending == "ok") == (entry.state == "COMPLETED")
 
     def _send(self, call: Submitted, *, holds_still: bool) -> list[JobId]:

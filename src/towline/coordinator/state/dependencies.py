@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.followed import Givers, givers_of, has_settled, why_not_followed
 from towline.coordinator.state.instructions import GatherInputs, ReadAhead, Source
+from towline.coordinator.state.job_states import Ended
 from towline.coordinator.state.machine.events import CannotRun
 from towline.coordinator.state.records import Job
 from towline.coordinator.state.replication import Copying, Replication
@@ -101,6 +102,8 @@ class Dependencies:
             self._follow_copy(job, waiting, waiting.copying)
         elif waiting.unfinished or waiting.ticket is not None or context.now_s < waiting.retry_at_s:
             pass
+        elif cause := self._needs_no_rescue(job):
+            context.apply(job, CannotRun(cause))
         elif removed := self._removed_meanwhile(job, waiting):
             for name in removed:
                 self._note(job.id, name)
@@ -146,7 +149,16 @@ class Dependencies:
         ending = queue.follows.get(needed.id, "ok") if queue else "ok"
         if needed.outcome is None or (needed.outcome == "cancelled" and queue and needed.id == queue.submitter):
             return False
-        return ending == "any" or (ending == "ok") == (needed.outcome == "completed")
+        return ending == "any" or (not _was_not_needed(needed) and (ending == "ok") == (needed.outcome == "completed"))
+
+    def _needs_no_rescue(self, job: Job) -> stops.StopCause | None:
+        """For when all that it follows have ended."""
+        tables = self._context.tables
+        for group in queue.one_must_fail if (queue := tables.specs[job.id].queue) else ():
+            ended = [each for each in map(tables.jobs.get, group) if each]
+            if ended and all(each.outcome == "completed" or _was_not_needed(each) for each in ended):
+                return _why_unmet(ended[0].id, ended[0])
+        return None
 
     def _reads(self, waiter: JobId, needed: Job) -> bool:
         """A job whose last files cannot be copied may be removed, and those that need it then fail."""
@@ -172,7 +184,7 @@ class Dependencies:
             if has_settled(self._context, needed):
                 waiting.unfinished.discard(name)
         elif has_ended:
-            waiting.failure = waiting.failure or stops.NeededJobEnded(name, needed.outcome if needed else None)
+            waiting.failure = waiting.failure or _why_unmet(name, needed)
 
     def _tell_those_waiting(self, ended: Job) -> None:
         for name in self._needed_by.get(ended.id, ()):
@@ -289,6 +301,16 @@ class Dependencies:
             self._needed_by[name].pop(job.id, None)
             if not self._needed_by[name]:
                 del self._needed_by[name]
+
+
+def _was_not_needed(job: Job) -> bool:
+    return isinstance(job.state, Ended) and stops.was_not_needed(job.state.cause)
+
+
+def _why_unmet(name: JobId, needed: Job | None) -> stops.StopCause:
+    if needed and _was_not_needed(needed):
+        return stops.FollowsUnneeded(name)
+    return stops.NeededJobEnded(name, needed.outcome if needed else None)
 
 
 def _without(spec: JobSpec, missing: set[JobId]) -> JobSpec:

@@ -102,7 +102,14 @@ def _comparable(spec: JobSpec) -> JobSpec:
             spec.needs = [job for job in spec.needs if int(job) < int(first)]
             follows = {job: ending for job, ending in follows.items() if int(job) < int(first)}
         spec.queue = replace(
-            spec.queue, array_id="", follows=follows, received=[], beside=None, copy=None, names_in_folders=[]
+            spec.queue,
+            array_id="",
+            follows=follows,
+            received=[],
+            beside=None,
+            copy=None,
+            one_must_fail=[],
+            names_in_folders=[],
         )
         spec.queue.callers_limits = {}  # no user's key has any, and a fingerprint can hold only keys that are text
         spec.queue.in_turn = False

@@ -15,7 +15,7 @@ from towline.protocol.causes import Failure
 from towline.protocol.job_names import as_ranges
 from towline.protocol.queue_calls import CALLER, SubmitCall, Withdrawal, first_member_behind, is_alias, unpack
 from towline.protocol.queue_ids import QueueId, parse_id
-from towline.protocol.queue_job import Ending, QueueJob
+from towline.protocol.queue_job import Ending, QueueJob, dependencies_of
 
 _WOULD_RECUR = stops.CannotCheckpoint | stops.NeverFits | stops.RepeatedFault | stops.StepTooLong
 
@@ -63,10 +63,10 @@ class QueueCalls:
         """A job that can never run is made all the same, and fails, so that its user sees why the chain has ended."""
         context, own, queue = self._context, self._context.tables.specs[job.id], call.spec.queue
         assert queue
-        follows, unknown = self._followed(job, call)
+        follows, one_must_fail, unknown = self._followed(job, call)
         spec = replace(call.spec, inputs=own.inputs, bundle=own.bundle, datasets=own.datasets, needs=list(follows))
         spec.deliveries, spec.branchings = own.deliveries, own.branchings  # a branch repeats its parent's calls
-        spec.queue = replace(queue, follows=follows, submitter=job.id)
+        spec.queue = replace(queue, follows=follows, one_must_fail=one_must_fail, submitter=job.id)
         specs = [replace(spec, member=member) for member in call.members] or [spec]
         problem = f"it depends on job {unknown[0][:80]}, which is none of yours" if unknown else ""
         try:
@@ -78,12 +78,12 @@ class QueueCalls:
         for name in made if problem else ():
             context.apply(context.tables.jobs[name], events.CannotRun(stops.InputsRefused(problem)))
 
-    def _followed(self, job: Job, call: SubmitCall) -> tuple[dict[JobId, Ending], list[str]]:
-        """Also returns the words that name no job."""
+    def _followed(self, job: Job, call: SubmitCall) -> tuple[dict[JobId, Ending], list[list[JobId]], list[str]]:
+        """Returns what `dependencies_of` does, and the words that name no job."""
         tables, asked = self._context.tables, call.spec.queue.follows if call.spec.queue else {}
         follows, ids = {job.id: asked[CALLER]}, {word: parse_id(word) for word in asked if word != CALLER}
         if not ids and not call.is_singleton:
-            return follows, []
+            return follows, [], []
         # The catalog lacks the jobs that users have not been shown yet, such as those of the script's last call.
         found: dict[str, list[Job]] = {first_member_behind(each.job) or each.job: [] for each in ids.values()}
         listed = {name for word in found for name in tables.catalog.by_queue_id(job.user, word)}
@@ -97,12 +97,10 @@ class QueueCalls:
                 follows.setdefault(other.id, "any")
             for word in found.keys() & {other.id, *((spec.queue.alias, spec.queue.array_id) if spec.queue else ())}:
                 found[word].append(other)
-        unknown = []
-        for word, id in ids.items():
-            meant = self._meant(job, id, found[first_member_behind(id.job) or id.job])
-            follows |= dict.fromkeys(meant, asked[word])
-            unknown += [] if meant else [word]
-        return {name: follows[name] for name in [job.id, *sorted(follows, key=int)]}, sorted(unknown)
+        meant = {word: self._meant(job, id, found[first_member_behind(id.job) or id.job]) for word, id in ids.items()}
+        named, one_must_fail = dependencies_of((jobs, asked[word]) for word, jobs in meant.items())
+        follows, unknown = follows | named, sorted(word for word, jobs in meant.items() if not jobs)
+        return {name: follows[name] for name in [job.id, *sorted(follows, key=int)]}, one_must_fail, unknown
 
     def _meant(self, caller: Job, id: QueueId, candidates: Sequence[Job]) -> list[JobId]:
         """Reruns and branches repeat an alias or a member. Of those, it means the one nearest to the caller.

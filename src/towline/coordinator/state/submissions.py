@@ -350,5 +350,6 @@ def _needing(spec: JobSpec, new_ids: dict[JobId, JobId]) -> JobSpec:
     input_from = [replace(taken, jobs=renamed(taken.jobs)) for taken in spec.input_from]
     if queue := spec.queue:
         follows = dict(zip(renamed(list(queue.follows)), queue.follows.values(), strict=True))
+        queue = replace(queue, one_must_fail=list(map(renamed, queue.one_must_fail)))
         spec = replace(spec, queue=replace(queue, follows=follows, submitter=renamed([queue.submitter])[0]))
     return replace(spec, needs=renamed(spec.needs), input_from=input_from)
