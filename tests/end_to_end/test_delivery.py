@@ -174,10 +174,23 @@ def test_what_a_waiting_job_takes_through_links_stays_in_the_stores(client, tmp_
     assert b"".join(client.logs(heir[0])) == b"1\n2\n3\n"
 
 
-def test_a_dropped_file_that_the_user_has_taken_fails_only_its_readers(lab, client, tmp_path):
+def build_static_reader(tmp_path):
     (tmp_path / "in").mkdir()
     source = b"#include <stdio.h>\nint main(int n, char **v) { return getc(fopen(v[1], \"r\")) != '2'; }"
     subprocess.run(["gcc", "-static", "-xc", "-", "-o", tmp_path / "in/static"], input=source, check=True)
+
+
+def test_what_a_static_program_has_read_back_stays_in_the_stores(client, tmp_path):
+    build_static_reader(tmp_path)
+    job = Puppet(client, tmp_path)
+    job.do("echo 1 > hist.1; echo 2 > hist.2; ./static hist.2")
+    job.move(), job.drop("hist.1")
+    (job.there / "hist.2").unlink()
+    assert job.finish() == {"hist.1": b"1\n", "hist.2": b"2\n"}
+
+
+def test_a_dropped_file_that_the_user_has_taken_fails_only_its_readers(lab, client, tmp_path):
+    build_static_reader(tmp_path)
     job = Puppet(client, tmp_path)
     job.do("echo 1 > hist.1; echo 2 > hist.2")
     job.drop("hist.1", "hist.2")

@@ -65,7 +65,7 @@ class Site(MemoryStore):
         target = Target(owner=owner, job=job, user=user, site=site, directory=directory, patterns=["*.nc"])
         inputs = Stored(root=await put_tree(self, given if isinstance(given, Tree) else Tree(list(given))), sites=[])
         order = Round(target=target, ticket=1, roots=roots, inputs=inputs, **terms)
-        order.given = "" if isinstance(given, Tree) else "all"
+        order.given = ("listed" if given.given else "") if isinstance(given, Tree) else "all"
         with contextlib.ExitStack() as descriptors:
             destination = Destination(order, self.deliver_roots, descriptors, memory.ledger)
             memory.follow(destination.real, is_ledger_as_left=destination.ledger.is_as_left)

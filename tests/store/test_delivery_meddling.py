@@ -160,6 +160,18 @@ async def test_what_lies_in_place_of_a_folder_is_named(site, make, words):
     assert (await site.deliver(entries))[0].problem is None
 
 
+async def test_a_folder_on_another_file_system_is_named(site, monkeypatch):
+    (folder := site.there / "d").mkdir(parents=True)
+
+    def fstat(fd, plain=os.fstat):
+        mode, inode, device, *rest = status = plain(fd)
+        return os.stat_result((mode, inode, device + 1, *rest)) if inode == folder.stat().st_ino else status
+
+    monkeypatch.setattr(os, "fstat", fstat)
+    result, _ = await site.deliver([Directory(b"d"), await site.file("d/a.nc", b"a")])
+    assert f"{folder} lies on another file system" in result.problem
+
+
 class Meddler:
     """Acts between any two of a round's calls, but for the one between a last look at a file and its replacement."""
 

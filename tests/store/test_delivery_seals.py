@@ -132,6 +132,15 @@ async def test_an_ordinary_input_is_replaced_only_where_it_was_delivered_and_sub
     assert site.arrived() == {"a.nc": b"two" if was_delivered and folder == "there" else b"one"}
 
 
+async def test_a_job_that_took_other_files_replaces_a_delivered_input_but_no_master_copy(site):
+    names = "delivered.nc", "master.nc", "taken.nc"
+    inputs = Tree([await site.file(name, b"one") for name in names], given=[2])
+    await site.deliver(inputs.entries[:1], closes=True)
+    (site.there / "master.nc").write_bytes(b"one"), (site.there / "taken.nc").write_bytes(b"one")
+    await site.deliver([await site.file(name, b"two") for name in names], owner="next", given=inputs)
+    assert site.arrived() == {"delivered.nc": b"two", "master.nc": b"one", "taken.nc": b"two"}
+
+
 def write_ledger_of_version_1(site):
     """It had one entry for each version, which was made before the draft got its name."""
     folder = (site.there / ".towline-delivery/one.a").rename(site.there / ".towline-delivery/one")

@@ -9,6 +9,7 @@ import mmap
 import os
 import secrets
 import threading
+import time
 import weakref
 from collections.abc import Callable, Iterable, Iterator
 from ctypes import c_char_p, c_uint64, c_void_p
@@ -227,6 +228,12 @@ class FileTable:
     def remove(self, slot: int) -> None:
         """Needs the lock on names, unless the inode still exists."""
         _library().file_table_remove(self.address, ctypes.addressof(self.entry(slot)))
+
+    def note_read(self, slot: int, changed_ns: int) -> None:
+        """For a read that the library has not seen. As there, only the first since the file's last change counts."""
+        if max((shown := self.attributes(slot)).read_ns, shown.atime_ns) <= changed_ns:
+            shown.read_ns = max(time.time_ns(), changed_ns + 1)
+            self.header.read_marks[slot // SLOTS_PER_MARK] = 1
 
     def take_read(self) -> Iterator[list[int]]:
         """In groups, the files whose access times reads have moved since the last call, and some read before."""

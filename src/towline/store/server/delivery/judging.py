@@ -169,7 +169,7 @@ class Judge:
         if not given:
             raise in_the_way()
         is_from_job = order.given == "all" or (order.given == "listed" and given.is_listed_as_given)
-        if not is_from_job and await in_thread(real_path, given.submitted_from) != destination.place_of(path):
+        if not order.given and await in_thread(real_path, given.submitted_from) != destination.place_of(path):
             raise in_the_way()
         if (pieces := await self._pieces_if_equal(path, given.file, status)) is None:
             raise in_the_way()
