@@ -55,6 +55,8 @@ equal files in two members' folders block each other.
 |---|---|
 | Room in `earlier-jobs` | One version of each replaced file for each rerun or loan, less the pieces that stay the same. That is up to all of a first try's output, until the user deletes it. |
 | The ledger stays | About 100 bytes and the path for each of the job's own files, and 32 bytes for each 4 MiB. Only the deployment's account can read it, since a digest is the right to read. |
+| Marks stay | A folder and a link for each equal file that a job found already there. |
+| Other jobs' ledgers | They are searched before a job replaces a file of its own that has been touched, or takes one over among several users. |
 | Syncs | A second one of the ledger for each batch. Two syncs of the drafts' folder have gone. |
 | Reads | A rerun reads each stored file that it finds already there. A kept piece is read back. |
 | Each cut | Opens the ledger once for each page of the list of files to drop. |

@@ -20,6 +20,8 @@ address needs a key that outlives wiped disks. Fixed bounds leave only what the 
 
 ## Once
 
+This inference lost files. [delivery-records-and-seals.md](delivery-records-and-seals.md) has what replaced it.
+
 The list of what has been delivered lies in the destination. In the coordinator it would be a million rows, and in a store it would not be atomic with the
 rename. A draft is synced, entered and then renamed, so an entry without a draft means "delivered", even if the user has already moved the file to tape. A test fails each
 system call in turn. A job always uses the same server, since parallel file systems may have no working locks. The price is a wait while that server is down.
