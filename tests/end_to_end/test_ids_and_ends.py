@@ -160,3 +160,12 @@ def test_a_job_that_another_has_submitted_can_be_removed(me):  # noqa: F811
     me("wait", alias_of(job, 0))
     me("remove", job, alias_of(job, 0))
     assert "no job" in me("status", alias_of(job, 0), status=1).stderr
+
+
+def test_the_stand_in_cancels_a_list_of_members(me, sh, gate):  # noqa: F811
+    write(me, f"#!/bin/sh\n#SBATCH -n 1\n{gate.line}")
+    array = sh(f"sbatch --parsable -a 1-4 -d afterok:{gate.submit_and_reach()} --wrap true")
+    sh(f"scancel '{array}_[1,3-4]'")
+    gate.open()
+    wait_until(lambda: not sh("squeue -h"), 300)
+    assert sh(f"sacct -nP -o State -j {array}").split() == ["CANCELLED", "COMPLETED", "CANCELLED", "CANCELLED"]

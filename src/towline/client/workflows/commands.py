@@ -6,6 +6,7 @@ import os
 import re
 import signal
 import time
+from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 
 from towline.batch import reports, tables
@@ -17,9 +18,10 @@ from towline.client.workflows.ledger import UNENDED, Entry
 from towline.client.workflows.queue import Queue
 from towline.client.workflows.submitting import sbatch_options
 from towline.protocol.base import Refusal
+from towline.protocol.queue_calls import first_members_id
+from towline.protocol.queue_ids import QueueId, parse_id, split_ids
 
 Answer = tuple[str, int]
-_ID = re.compile(r"[0-9]{1,18}(_[0-9]{1,9})?(\.\w+)?")
 _UNITS_S = {"": 1, "second": 1, "minute": 60, "hour": 3600, "day": 86400, "week": 7 * 86400}
 
 
@@ -152,9 +154,9 @@ def row_now(entry: Entry) -> Row:
 
 
 def _ids_in(words: Sequence[str]) -> set[str]:
-    ids = {id for word in words for id in word.split(",") if id}
+    ids = {id for word in words for id in split_ids(word)}
     for id in sorted(ids):
-        if not _ID.fullmatch(id):
+        if not parse_id(id).job.isdecimal():
             raise Refusal(f"Invalid job id: {id}")
     return ids
 
@@ -170,8 +172,15 @@ def _chooser(ids: set[str], options: Mapping[str, str]) -> Callable[[Entry], boo
     allowed = {field: options[option].split(",") for option, field in fields.items() if option in options}
     is_mine = "--user" not in options or {getpass.getuser(), str(os.getuid())} & set(options["--user"].split(","))
 
+    by_job = defaultdict[str, list[QueueId]](list)
+    for id in map(parse_id, ids):
+        if not id.step:  # to cancel a step must not cancel its job
+            by_job[id.job].append(id)
+
     def is_wanted(entry: Entry) -> bool:
-        is_named = not ids or not ids.isdisjoint((entry.id, entry.row["JobId"], entry.row["ArrayJobId"]))
+        array, task = entry.row["ArrayJobId"], entry.row["ArrayTaskId"]
+        words, member = (entry.id, array, first_members_id(entry.id)), int(task) if task.isdecimal() else None
+        is_named = not ids or any(id.names(entry.id, array, member) for word in words for id in by_job.get(word, ()))
         return bool(is_mine) and is_named and all(entry.row[field] in values for field, values in allowed.items())
 
     return is_wanted
