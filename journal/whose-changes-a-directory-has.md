@@ -17,6 +17,10 @@ The receipts of a directory, and of each folder of `--writes`, have a mark for e
 
 A submission with a dependency sends the marks as spans. A fetch uses them with `Tree.history`, to take each input back to the version that the directory has (`fetching/inherited.py`). The rest of the fetch is unchanged: earlier jobs' changes simply count as this job's.
 
+A job may be fetched to its own folder and its follower to one above, so a fetch also reads the marks of the folders above and below.
+
+The first build marked only the earlier jobs' lines as having come within a whole file. The random test then found a leg's own row twice, when that leg was fetched again. So the receipts list, by file, every job whose lines the ledger does not know of.
+
 ## Options
 
 These were weighed by reading, and not built.

@@ -102,6 +102,16 @@ def test_a_job_that_waits_for_new_nodes_still_runs(world):
     assert world.states == "RUNNING"
 
 
+def test_after_a_restore_a_job_does_not_pass_for_the_lost_one_with_its_id(world):
+    job = world.add("running")
+    job.submitted_at = 1.0
+    assert world.states == "RUNNING"
+    job.state, job.submitted_at = "completed", 2.0
+    assert world.states == "FAILED" and not world.returned
+    world.queue.ledger.add(Entry(id="1", row=world.queue.ledger.get("1").row, directory=str(world.top), submitted_at=2))
+    assert world.states == "COMPLETED"
+
+
 def test_a_removed_job_has_failed(world):
     world.add("completed")
     world.statuses.clear()

@@ -4,7 +4,8 @@ import asyncio
 import functools
 import os
 import stat
-from collections.abc import Mapping, Sequence
+from collections import ChainMap
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -36,7 +37,7 @@ from towline.client.fetching.record import (
 )
 from towline.client.fetching.site_copies import refuse_to_move
 from towline.client.fetching.transfer import LocalCopies, Transfer, naming
-from towline.client.fetching.view import Items, View
+from towline.client.fetching.view import Items, Source, View
 from towline.host.tasks import uninterrupted
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.jobs import ENDED, JobStatus
@@ -121,15 +122,18 @@ async def write_job(
         arrival = None
         if part.status and is_own_place:
             arrival = await asyncio.to_thread(Arrival, root, fetch.deployment, part.status, inputs.had)
-        had = dict.fromkeys(inputs.had if fetch.replays else fetch.chain.had.get(root, ()), Had.ALL)
-        had = arrival.had | had if arrival else had
+        applied = dict.fromkeys(inputs.had if fetch.replays else fetch.chain.had.get(root, ()), Had.ALL)
+
+        def had_in(folder: bytes) -> Mapping[int, Had]:
+            return ChainMap(applied, arrival.had_in(folder)) if arrival else applied
+
         viewing = functools.partial(
             View,
             inputs,
             destination=root,
             patterns=fetch.patterns,
             is_written_directory=part.is_written_directory,
-            had=had if is_own_place else None,
+            had_in=had_in if is_own_place else None,
         )
         attempts, contents = 0, Contents([*filter(None, [inputs_reader]), reader])
         edited, diverged, replaced = set[bytes](), set[bytes](), set[bytes]()
@@ -141,9 +145,8 @@ async def write_job(
             view = await asyncio.to_thread(viewing, output)
             changes_copy = fetch.mirrors and fetch.chain.is_copy and not is_own_place
             start = await asyncio.to_thread(viewing, inputs) if changes_copy else None
-            carried = arrival.carried if arrival else set()
             planning = functools.partial(
-                _plan, fetch, descent, part, view, start, record, edited, diverged, replaced, carried
+                _plan, fetch, descent, part, view, start, record, edited, diverged, replaced, arrival
             )
             planner, plan = await asyncio.to_thread(planning)
             if await following.recognise_dropped(planner, plan, contents):
@@ -156,7 +159,8 @@ async def write_job(
             if fetch.datasets:
                 await asyncio.to_thread(refuse_to_move, fetch.datasets, plan, root)
             try:
-                set_aside = await _attempt(fetch, reader, planner, plan, version, arrival, view)
+                before_commit = functools.partial(_note_lines, part, view, planner, plan, arrival)
+                set_aside = await _attempt(fetch, reader, planner, plan, version, before_commit)
             except Refusal as refusal:
                 if refusal.code != "changed_meanwhile" or (attempts := attempts + 1) == _ATTEMPTS:
                     raise
@@ -170,6 +174,27 @@ async def write_job(
                     fetch.missed += planner.linked_from_elsewhere(view.unkept)
                 await asyncio.to_thread(_note_arrival, fetch, part, inputs, planner, plan, arrival)
                 return set_aside
+
+
+def _note_lines(part: Part, view: View, planner: Planner, plan: Plan, arrival: Arrival | None) -> None:
+    """Records whose lines the plan is about to bring, by appending them or within a whole file."""
+    if not (arrival and part.status):
+        return
+    carried, begun_again, has_lines = dict[bytes, list[int]](), [], False
+    for step in plan.files:
+        adding = step.adding if step.way is Way.APPEND else None
+        for real in planner.wanted.keys() & step.names:
+            item, jobs = planner.wanted[real], view.carried.get(real, [])
+            has_lines |= item.was_only_appended_to
+            if (adding.has_whole or (adding.is_put_back and not jobs)) if adding else not step.old:
+                begun_again.append(real)
+            has_own_lines = item.was_only_appended_to and item.source is Source.OWN
+            if has_own_lines and real in view.lacking and not step.adding and part.status.state in ENDED:
+                jobs = [*jobs, int(part.status.id)]
+            if jobs:
+                carried[real] = jobs
+    if carried or has_lines:
+        arrival.begin(carried, begun_again)
 
 
 def _note_arrival(
@@ -194,7 +219,7 @@ def _plan(
     edited: set[bytes],
     diverged: set[bytes],
     replaced: set[bytes],
-    carried: set[bytes],
+    arrival: Arrival | None,
 ) -> tuple[Planner, Plan]:
     """`start` shows the job's inputs, if the directory has a copy of those to which only its changes are to come."""
     root, job = record.directory, descent.job
@@ -205,7 +230,9 @@ def _plan(
 
     def planned(sent: Items, wanted: Items) -> tuple[Planner, Plan]:
         planner = Planner(root, wanted, sent, record, descent, updates, mirrors, edited, diverged)
-        planner.replaced, planner.carried, planner.replays = replaced, carried, fetch.replays
+        planner.replaced, planner.replays = replaced, fetch.replays
+        if arrival:
+            planner.carried, planner.is_repeat = arrival.carried, arrival.is_repeat
         planner.is_run, planner.is_interim, planner.outdated = fetch.mirrors, part.is_interim, outdated
         planner.has_neighbours = fetch.replays or (fetch.mirrors and root in fetch.chain.had)
         planner.removes = fetch.mirrors or (mirrors and fetch.chain.is_copy)
@@ -276,7 +303,7 @@ def _fetched_beside(root: bytes, view: View) -> list[bytes]:
 
 
 async def _attempt(
-    fetch: Fetch, reader: Reader, planner: Planner, plan: Plan, version: str, arrival: Arrival | None, view: View
+    fetch: Fetch, reader: Reader, planner: Planner, plan: Plan, version: str, before_commit: Callable[[], None]
 ) -> list[Path]:
     commit, record = Commit(planner, plan), planner.record
     transfer = Transfer(reader, fetch.copies, fetch.advance)
@@ -301,11 +328,7 @@ async def _attempt(
 
     def finish() -> None:
         _save_intentions(planner, plan)
-        names = [name for step in plan.files for name in step.names]
-        carried = {name: view.carried[name] for name in names if name in view.carried}
-        has_lines = (planner.wanted[name].was_only_appended_to for name in names if name in planner.wanted)
-        if arrival and (carried or any(has_lines)):
-            arrival.begin(carried)
+        before_commit()
         commit.run()
         record.being_written, record.being_rewritten, record.being_changed, record.draft_directories = {}, {}, [], []
         record.whole = version if _is_all_recorded(planner) and not planner.is_interim else ""

@@ -4,13 +4,13 @@ A fetch applies the difference between what was submitted and the output. A job 
 what was submitted, so each path of its inputs is taken back to the last version that the directory has had.
 """
 
-from collections.abc import Mapping
-from dataclasses import dataclass, field
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
 
 from msgspec.structs import replace
 
 from towline.client.fetching.receipts import Had
-from towline.store.tree import Directory, File, History, Symlink, Write
+from towline.store.tree import FORGOTTEN, Directory, File, History, Symlink, Write
 from towline.store.tree_content import extents_within
 
 _Version = Directory | File | Symlink | None
@@ -22,20 +22,38 @@ class Lack:
 
     version: _Version  # what lies there instead, as far as the inputs tell
     is_start: bool = False  # the input is that version with lines added
-    appenders: list[int] = field(default_factory=list)  # the jobs whose lines come with the file
 
 
-def lack_at(history: History, entry: _Version, had: Mapping[int, Had]) -> Lack | None:
+def lack_at(history: History, entry: _Version, had: Mapping[int, Had], forgotten: Sequence[int]) -> Lack | None:
     """`entry` is the input at that path. None if the directory has had every change that led to it."""
-    enough = Had.ALL_BUT_REMOVALS if entry else Had.ALL
-    if not (due := [each for each in history.writes if had.get(each.job, Had.NOTHING) < enough]):
+
+    def marks_of(write: Write) -> list[Had]:
+        return [had.get(job, Had.NOTHING) for job in _writers(write, forgotten)]
+
+    first, writes = history.writes[0], history.writes
+    due = [each for each in writes if min(marks_of(each)) < Had.ALL_BUT_REMOVALS]
+    if first.is_removal and due == writes[1:] and min(marks_of(first)) < Had.ALL:
+        due = writes
+    if not due:
         return None
-    appenders = [each.job for each in due if each.start >= 0]
-    are_all_new_lines = len(appenders) == len(due) and not any(had.get(job) for job in appenders)
-    if isinstance(entry, File) and are_all_new_lines and history.writes[-len(due) :] == due:
-        start = _before(due[0], history.writes[: -len(due)], history.base, entry)
-        return Lack(start or history.base, start is not None, appenders)
-    return Lack(history.base, False, appenders)
+    earlier, are_new_lines = writes[: -len(due)], all(each.is_append and not any(marks_of(each)) for each in due)
+    if not (isinstance(entry, File) and are_new_lines and earlier + due == writes):
+        return Lack(history.base)
+    if earlier and earlier[-1].is_removal:
+        return Lack(None)
+    if earlier and any(each.mode >= 0 for each in due):  # nothing tells which mode it had before
+        return Lack(history.base)
+    start = _before(due[0], earlier, history.base, entry)
+    return Lack(start or history.base, start is not None)
+
+
+def appenders(history: History, forgotten: Sequence[int]) -> list[int]:
+    """The jobs whose lines the file holds."""
+    return [job for write in history.writes if write.is_append for job in _writers(write, forgotten)]
+
+
+def _writers(write: Write, forgotten: Sequence[int]) -> Sequence[int]:
+    return forgotten if write.job == FORGOTTEN and forgotten else [write.job]
 
 
 def _before(append: Write, earlier: list[Write], base: _Version, file: File) -> File | None:

@@ -128,6 +128,7 @@ class Planner:
     replays: bool = False  # files appear in the order in which the job last wrote them
     has_neighbours: bool = False  # other jobs' changes come to the directory, as on a shared file system
     outdated: Collection[bytes] = ()  # the part of `sent` that was not submitted, but is left from a checkpoint
+    is_repeat: bool = False  # the directory has had all of the job before, perhaps with a later one
     carried: Collection[bytes] = ()  # files that have got the job's lines with a later job's version
     replaced: set[bytes] = field(default_factory=set)  # files that the job appended to, and whose place it is to take
 
@@ -294,6 +295,8 @@ class Planner:
         real, status = item.entry.path, self._plan.found[item.entry.path]
         if not status and self.record.removed.get(real) == self.job:  # the job has removed it, and brought it back
             return False
+        if status and real in self.carried and not self._is_put_back(real, self.record.written.get(real)):
+            return True
         if last := self._last_fetched(real):
             is_undone = self._is_undone(item, last, status) if status else self._comes_again(item, last)
             return last.entry == item.entry and not is_undone
@@ -464,8 +467,6 @@ class Planner:
             return
         if self._is_put_back(real, last):
             lines, adding.is_put_back = None, True
-        elif real in self.carried:
-            return
         adding.doubt = self._doubt(adding, names, lines, status)
         if lines and lines.only_below is not None:
             lines = None
@@ -507,6 +508,8 @@ class Planner:
             return "may have had lines of the job added by a fetch of which this machine has no record"
         if not lines and self.receipt.tries_in(names):
             return "has had lines of the job added by a fetch of which this machine has no record"
+        if not lines and self.is_repeat:
+            return "has had the job's changes before, and may still have its lines"
         if lines and lines.only_below is None:
             return ""
         if lines and (lines.only_below != adding.sent_bytes or not self._ledgers.is_as_left(adding.name, status)):

@@ -22,13 +22,14 @@ from pathlib import Path
 import msgspec
 from blake3 import blake3
 
-from towline.client.fetching.record import changing_files_in, read_state, remove_state, write_state
+from towline.client.fetching.record import changing_files_in, read_state, remove_state, state_file, write_state
 from towline.host.disk import replace_file
 from towline.host.home import Home
 from towline.protocol.base import JobId
 from towline.protocol.jobs import JobStatus
 from towline.protocol.queue_job import Received
 from towline.store.api import StoreError
+from towline.store.tree import parents_of
 from towline.store.tree_scan import STAMP_NAME
 
 RECEIPTS_VERSION = 1
@@ -50,6 +51,7 @@ class Had(enum.IntEnum):
 class _Mark(msgspec.Struct, array_like=True):
     had: Had
     submitted_by_at: float  # the job is no newer than this. After a restore, a newer one may have its id
+    holds_below: bool = True  # for every folder in the directory. One of `--writes` may leave out the job's own
 
 
 class _Marks(msgspec.Struct):
@@ -149,10 +151,28 @@ def _add(directory: bytes, deployment: str, ids: list[JobId]) -> None:
         write_state(directory, _SUFFIX, receipts)
 
 
-def received_by(directory: bytes, deployment: str, jobs: Sequence[JobStatus]) -> Received:
-    """`jobs` are those that a submission from the directory may follow."""
+def _marks_in(directory: bytes, deployment: str, jobs: Sequence[JobStatus]) -> _Marks:
+    if not os.path.exists(state_file(directory, _SUFFIX)):
+        return _Marks()
     marks = _load(directory).marks.get(deployment, _Marks())
     marks.doubt_older_than(jobs)
+    return marks
+
+
+def _with_marks_above(marks: _Marks, directory: bytes, deployment: str, jobs: Sequence[JobStatus]) -> _Marks:
+    """A job's changes may have come with those of a follower from a directory above."""
+    for above in (_marks_in(parent, deployment, jobs) for parent in parents_of(directory)):
+        for id, mark in above.jobs.items():
+            if mark.holds_below and mark.had > marks.had(id):
+                marks.jobs[id] = mark
+        for real, ids in above.carried.items():
+            marks.carried.setdefault(real, set()).update(ids)
+    return marks
+
+
+def received_by(directory: bytes, deployment: str, jobs: Sequence[JobStatus]) -> Received:
+    """`jobs` are those that a submission from the directory may follow."""
+    marks = _with_marks_above(_marks_in(directory, deployment, jobs), directory, deployment, jobs)
     by_had = defaultdict(list)
     for id, mark in marks.jobs.items():
         by_had[mark.had].append(id)
@@ -195,18 +215,36 @@ class Arrival:
 
     def __init__(self, directory: bytes, deployment: str, job: JobStatus, earlier: Sequence[int]) -> None:
         self._directory, self._deployment, self._job, self._earlier = directory, deployment, job, earlier
+        self._holds_below = not os.fsencode(job.input_path).startswith(directory + b"/")
         with self._changing() as (receipts, marks):
             if job.alias and not _sharing_lines_with(job) and not marks.had(int(job.id)):
                 receipts.jobs.setdefault(deployment + job.id, {})  # a job has submitted it, so it has none yet
-        self.had = {id: mark.had for id, mark in marks.jobs.items()}
+        marks = _with_marks_above(marks, directory, deployment, [job])
+        self._had_in: dict[bytes, dict[int, Had]] = {directory: {id: mark.had for id, mark in marks.jobs.items()}}
+        self.is_repeat = marks.had(int(job.id)) >= Had.ALL_BUT_REMOVALS
         self.carried = {real for real, ids in marks.carried.items() if int(job.id) in ids}
 
-    def begin(self, carried: Mapping[bytes, Sequence[int]]) -> None:
-        """Call it before any lines are written. `carried` has, by file, the earlier jobs whose lines are among them."""
+    def had_in(self, folder: bytes) -> dict[int, Had]:
+        """A folder below may have had more, from jobs that were submitted there."""
+        if not folder.startswith(self._directory + b"/"):
+            return self._had_in[self._directory]
+        if folder not in self._had_in:
+            had, marks = self.had_in(os.path.dirname(folder)), _marks_in(folder, self._deployment, [self._job])
+            more = {id: mark.had for id, mark in marks.jobs.items() if mark.had > had.get(id, Had.NOTHING)}
+            self._had_in[folder] = {**had, **more} if more else had
+        return self._had_in[folder]
+
+    def begin(self, carried: Mapping[bytes, Sequence[int]], begun_again: Iterable[bytes]) -> None:
+        """Call it before any lines are written.
+
+        `carried` has, by file, the jobs of which all lines come with it, though the ledger will not say so. The files
+        that are `begun_again` lose the lines that they had.
+        """
         with self._changing() as (_, marks):
-            self._mark(
-                marks, {int(self._job.id), *_sharing_lines_with(self._job)}.union(*carried.values()), Had.UNKNOWN
-            )
+            own = {int(self._job.id), *_sharing_lines_with(self._job)}
+            self._mark(marks, own.union(*carried.values()), Had.UNKNOWN)
+            for real in begun_again:
+                marks.carried.pop(real, None)
             for real, ids in carried.items():
                 marks.carried.setdefault(real, set()).update(ids)
 
@@ -217,7 +255,9 @@ class Arrival:
     def _mark(self, marks: _Marks, ids: Iterable[int], had: Had) -> None:
         for id in ids:
             mark = marks.jobs.get(id, _Mark(had, 0.0))
-            marks.jobs[id] = _Mark(max(mark.had, had), max(mark.submitted_by_at, self._job.submitted_at))
+            marks.jobs[id] = _Mark(
+                max(mark.had, had), max(mark.submitted_by_at, self._job.submitted_at), self._holds_below
+            )
         if oldest := sorted(marks.jobs)[:-_MOST_KEPT]:
             marks.forget(set(oldest))
             marks.since = max(marks.since, oldest[-1] + 1)

@@ -11,12 +11,12 @@ import enum
 import os
 import stat
 from collections import defaultdict
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass
 
 import msgspec
 
-from towline.client.fetching.inherited import lack_at
+from towline.client.fetching.inherited import appenders, lack_at
 from towline.client.fetching.receipts import Had
 from towline.client.fetching.record import Descent, Record, is_as
 from towline.store.tree import (
@@ -115,9 +115,9 @@ class View:
         destination: bytes,
         patterns: Patterns | None = None,
         is_written_directory: bool = False,
-        had: Mapping[int, Had] | None = None,
+        had_in: Callable[[bytes], Mapping[int, Had]] | None = None,
     ) -> None:
-        """For an update, `had` says what the destination has had of the jobs whose changes the inputs hold."""
+        """For an update, `had_in` says what a folder has had of the jobs whose changes the inputs hold."""
         paths = inputs.paths
         self.directory = paths.directory if paths else destination
         self.is_submitted_directory = paths is not None and paths.directory == destination
@@ -130,8 +130,8 @@ class View:
         self._inherited: Items = {}  # the inputs that take the place of the destination's version whole
         self.lacking: set[bytes] = set()  # the paths at which the destination lacks an earlier job's change
         self.carried: dict[bytes, list[int]] = {}  # by file: the earlier jobs whose lines come with it
-        if had is not None and inputs.history:
-            self._take_back(inputs, had)
+        if had_in and inputs.history:
+            self._take_back(inputs, had_in)
         if paths and paths.written:
             self._part_written_directories(paths, is_written_directory)
         self.nameless = [
@@ -148,20 +148,20 @@ class View:
         for path in self.after if self._targets else ():
             self._children[path.rpartition(b"/")[0]].append(path)
 
-    def _take_back(self, inputs: Tree, had: Mapping[int, Had]) -> None:
+    def _take_back(self, inputs: Tree, had_in: Callable[[bytes], Mapping[int, Had]]) -> None:
         """Makes `before` what the destination holds: see `inherited.py`."""
-        before = dict(self.before)
-        had = {**had, 0: min((had.get(job, Had.NOTHING) for job in inputs.had), default=Had.NOTHING)}  # as in `Write`
+        before, forgotten = dict(self.before), inputs.lineage.forgotten if inputs.lineage else []
         for path, history in sorted(inputs.history.items()):
             item, (parent, _, name) = before.get(path), path.rpartition(b"/")
             if item and item.inode in self._given:
                 self._given.remove(item.inode)
                 self._supplied.discard(item.inode)
-            if not (lack := lack_at(history, item.entry if item else None, had)):
+            if item and (jobs := appenders(history, forgotten)):
+                self.carried[path] = jobs
+            entry = item.entry if item else None
+            if not (history.writes and (lack := lack_at(history, entry, had_in(parent), forgotten))):
                 continue
             self.lacking.add(path)
-            if item and lack.appenders:
-                self.carried[path] = lack.appenders
             if item and lack.version and lack.is_start:
                 before[path] = Item(lack.version, item.inode).at(path)
                 continue
