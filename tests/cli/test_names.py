@@ -73,15 +73,15 @@ def test_a_lone_id_or_pattern_is_a_list_of_one(towline, tmp_path):
         assert [job.id for job in client.jobs()] == [str(number) for number in range(1, 12)]
 
 
-def test_a_lone_member_goes_to_its_folder_though_a_job_was_fetched_to_the_top(towline, tmp_path):
+def test_a_lone_member_goes_to_a_folder_though_a_job_was_fetched_to_the_top(towline, tmp_path):
     towline("submit", "-n", 1, "--name", "gyre", "--array", "1-2", "--", "sh", "-c", "echo first > out")
     towline("submit", "-n", 1, "--", "sh", "-c", "echo analysis > out")
     towline("submit", "-n", 1, "--name", "gyre", "--array", "2", "--", "sh", "-c", "echo second > out")
     towline("wait", "1-4")
     for jobs in ("1-2", "3", "gyre:2"):
         towline("fetch", jobs, tmp_path / "results")
-    found = [(tmp_path / "results" / folder / "out").read_text() for folder in (".", "1", "2")]
-    assert found == ["analysis\n", "first\n", "second\n"]
+    found = [(tmp_path / "results" / folder / "out").read_text() for folder in (".", "1", "2", "job-4")]
+    assert found == ["analysis\n", "first\n", "first\n", "second\n"]
 
 
 def test_words_with_two_readings_are_refused(towline):
