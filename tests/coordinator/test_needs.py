@@ -1,12 +1,15 @@
 """Jobs that wait for others, and the accounts, through changes of leader."""
 
 import pytest
+from msgspec.structs import replace
 
 from tests.simulation.users import Wish
 from tests.support.scene import Scene
-from towline.protocol import api
+from towline.coordinator.gathering import Gathering
+from towline.protocol import api, stops
 from towline.protocol.base import Refusal
 from towline.protocol.identity import Identity
+from towline.protocol.queue_job import QueueJob
 
 
 @pytest.mark.parametrize("fails_at", [-1, 50])
@@ -71,3 +74,38 @@ def test_each_incarnation_is_charged_once_through_failovers():
     assert 0 < seen[0] < seen[1] < seen[2] < total
     assert {row.user for row in rows} == {"user0"}
     assert scene.ask(api.GetAccounts(), Identity("user", "stranger")) == []
+
+
+def follower_of(scene, job, monkeypatch):
+    """A batch script with `afterany` on that job."""
+    orders = []
+    monkeypatch.setattr(Gathering, "carry_out", lambda _, order: orders.append(order))
+    spec = Wish(1, 1, needs=(job,)).spec(scene.users[-1].specs[0].inputs)
+    spec.queue = QueueJob(queue="slurm", follows={job: "any"})
+    monkeypatch.setattr(Wish, "spec", lambda _, inputs: replace(spec, inputs=inputs))
+    return scene.submit(ranks=1, steps=1, needs=(job,)), orders
+
+
+def test_removing_a_job_whose_last_files_cannot_be_copied_fails_its_follower(monkeypatch):
+    scene = Scene(sites="ab", compute="b")
+    job = scene.submit(ranks=4, steps=500, checkpoint_every_s=1000)
+    follower, _ = follower_of(scene, job, monkeypatch)
+    scene.until(lambda: any(gang.steps >= 10 for gang in scene.gangs))
+    scene.faults.strike("storage_full", "a", 1000)
+    scene.users[0].cancel(job)
+    scene.until(lambda: scene.record(job).exit)
+    scene.wait(10)
+    scene.ask(api.Remove(ids=[job]))
+    scene.until(lambda: scene.record(follower).outcome)
+    assert scene.record(follower).state.cause == stops.NeededJobEnded(job, None)
+
+
+def test_a_job_that_is_cancelled_as_it_starts_passes_on_its_inputs(monkeypatch):
+    scene = Scene()
+    job = scene.submit(steps=10**6)
+    scene.until(lambda: scene.record(job).incarnation, step_s=0.0001)
+    scene.ask(api.Cancel(ids=[job]))
+    scene.until(lambda: scene.record(job).outcome)
+    follower, orders = follower_of(scene, job, monkeypatch)
+    scene.until(lambda: orders or scene.record(follower).outcome)
+    assert [(each.run.job, each.result) for each in orders[0].followed] == [(int(job), None)]

@@ -78,6 +78,9 @@ def test_writes_through_links_and_in_written_folders_arrive_at_their_own_paths(m
     [first] = completed(me, "--input", "member", "--writes", scratch, "job.slurm")
     write(me, f"{HEAD} -d afterok:{first}\ncat restart {scratch}/day; readlink member/restart")
     assert me("logs", *completed(me, "--writes", scratch, "job.slurm")).stdout == "30\n31\n../restart\n"
+    assert f"with --writes {scratch}" in me("wait", *me("submit", "job.slurm").stdout.split(), status=1).stderr
+    write(me, f"{HEAD} -d afterok:{first}\necho {scratch}/other")
+    completed(me, "job.slurm")
 
 
 def test_a_flag_that_the_first_leg_removed_stays_removed_for_a_job_that_takes_the_last_legs_files(me):  # noqa: F811

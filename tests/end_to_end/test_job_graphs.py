@@ -43,7 +43,8 @@ def check_what_each_saw(directory, graph):
 
 
 @pytest.mark.parametrize("seed", seeds(2))
-def test_through_submit_and_fetch(me, seed):  # noqa: F811
+def test_through_submit_and_fetch(me, seed, monkeypatch):  # noqa: F811
+    monkeypatch.setenv("XDG_STATE_HOME", me.env["XDG_STATE_HOME"])
     set_up(me.cwd, graph := draw_graph(seed))
     ids = []
     with Client(me.home) as client:

@@ -26,7 +26,7 @@ from towline.store.api import Reader, StoreError
 from towline.store.client import StoreClient
 from towline.store.tree import File, SubmitterPaths, Tree, put_tree, read_tree
 from towline.store.tree_content import StoredContent
-from towline.store.tree_follow import Comparing, Merge
+from towline.store.tree_follow import Comparing, Merge, folders_lacked, refuse_if_named
 from towline.store.tree_history import Tracked
 from towline.store.tree_join import Join, Output
 from towline.store.tree_namespace import Namespace
@@ -92,6 +92,7 @@ async def _follow(store: StoreClient, order: GatherInputs, content: StoredConten
             return submitted
         own = await asyncio.to_thread(Tracked, submitted, order.submitted_ns, order.received)
     jobs = sorted(order.followed, key=lambda each: not each.is_named)  # so that a side job wins no clash
+    lacked = set[bytes]()
     for start in range(0, len(jobs), _OUTPUTS_AHEAD):
         some = jobs[start : start + _OUTPUTS_AHEAD]
         others = await together(_read_followed(store, each, own.files.directory) for each in some)
@@ -99,8 +100,25 @@ async def _follow(store: StoreClient, order: GatherInputs, content: StoredConten
             merge, are_equal = Merge(own, other, job.run, is_named=job.is_named).run(), None
             while files := await asyncio.to_thread(_next_to_compare, merge, are_equal):
                 are_equal = await content.are_equal(*files)
+            if other.files.paths and other.files.paths.written:
+                lacked.update(await asyncio.to_thread(folders_lacked, own, other))
+    for top in sorted(lacked):
+        await asyncio.to_thread(refuse_if_named, await _text_of(store, order), top, own)
     await asyncio.to_thread(own.forget_oldest, {each.run.job for each in (order.submitter, *jobs) if each})
     return await asyncio.to_thread(own.to_inputs)
+
+
+async def _text_of(store: StoreClient, order: GatherInputs) -> bytes:
+    """The job's script, its arguments, and the variables that were set for it."""
+    if not ((spec := order.spec) and spec.queue):
+        return b""
+    texts = [spec.queue.script, *map(os.fsencode, (*spec.programs[0].argv, *spec.env.values()))]
+    if spec.queue.copy and order.bundle:
+        reader, name = store.reader(order.bundle.sites), os.fsencode(spec.queue.copy.file)
+        for entry in (await read_tree(reader, order.bundle.root)).entries:
+            if entry.path == name and isinstance(entry, File):
+                texts.append(await StoredContent([reader]).read(entry, 0, entry.size_bytes))
+    return b"\0".join(texts)
 
 
 def _next_to_compare(merge: Comparing[None], last_were_equal: bool | None) -> tuple[File, File] | None:
