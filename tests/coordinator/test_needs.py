@@ -95,15 +95,17 @@ def test_removing_a_job_whose_last_files_cannot_be_copied_fails_its_follower(mon
     scene.users[0].cancel(job)
     scene.until(lambda: scene.record(job).exit)
     scene.wait(10)
+    scene.removed.add(job)
     scene.ask(api.Remove(ids=[job]))
     scene.until(lambda: scene.record(follower).outcome)
     assert scene.record(follower).state.cause == stops.NeededJobEnded(job, None)
 
 
-def test_a_job_that_is_cancelled_as_it_starts_passes_on_its_inputs(monkeypatch):
+def test_a_job_that_was_placed_but_has_saved_nothing_passes_on_its_inputs(monkeypatch):
     scene = Scene()
-    job = scene.submit(steps=10**6)
+    job = scene.submit(steps=10**6, checkpoint_every_s=1000)
     scene.until(lambda: scene.record(job).incarnation, step_s=0.0001)
+    scene.kill_pilots()
     scene.ask(api.Cancel(ids=[job]))
     scene.until(lambda: scene.record(job).outcome)
     follower, orders = follower_of(scene, job, monkeypatch)

@@ -91,6 +91,14 @@ class Dependencies:
             text = f"job {job.id} cannot be removed yet, since {_jobs(list(waiting))} must first start from it"
             raise Refusal(text, "needed")
 
+    def note_removal(self, name: JobId) -> None:
+        """Judges those that wait for it again, as a new leader would."""
+        for waiter in self._needed_by.get(name, ()):
+            if waiting := self._waiting.get(waiter):
+                if name not in waiting.unnamed:
+                    self._note(waiter, name)
+                self._context.due[waiter] = None
+
     def advance(self, job: Job) -> None:
         if not self._waits(job):
             self._forget(job)
@@ -104,10 +112,6 @@ class Dependencies:
             pass
         elif cause := self._needs_no_rescue(job):
             context.apply(job, CannotRun(cause))
-        elif removed := self._removed_meanwhile(job, waiting):
-            for name in removed:
-                self._note(job.id, name)
-            self.advance(job)
         elif (spec := context.tables.specs[job.id]).input_from or (spec.queue and spec.queue.follows):
             self._gather(job, waiting)
         else:
@@ -164,11 +168,6 @@ class Dependencies:
         """A job whose last files cannot be copied may be removed, and those that need it then fail."""
         is_unnamed = waiter in self._waiting and needed.id in self._waiting[waiter].unnamed
         return has_settled(self._context, needed) and (is_unnamed or self._is_met(waiter, needed))
-
-    def _removed_meanwhile(self, job: Job, waiting: _Waiting) -> list[JobId]:
-        """A removal can end a job, and so meet a dependency on it, in the same commit that forgets the job."""
-        tables = self._context.tables
-        return [name for name in tables.specs[job.id].needs if name not in tables.jobs and name not in waiting.missing]
 
     def _note(self, waiter: JobId, name: JobId) -> None:
         waiting, needed = self._waiting[waiter], self._context.tables.jobs.get(name)
@@ -242,6 +241,7 @@ class Dependencies:
         order.absent = _not_given(asked, waiting.missing)
         order.submission, order.submitted_ns = job.submission, int(job.submitted_at * 1e9)
         if queue := spec.queue:
+            order.spec, order.bundle = spec, replication.stored(spec.bundle) if spec.bundle else None
             order.submitter, order.received = givers.ended.get(queue.submitter), queue.received
             order.followed = [each for each in givers.ended.values() if each is not order.submitter]
         context.instruct(order)

@@ -17,7 +17,7 @@ from towline.coordinator.state.instructions import Followed
 from towline.coordinator.state.job_states import Ended
 from towline.coordinator.state.records import Job
 from towline.coordinator.state.replication import Replication
-from towline.coordinator.state.retention import submission_name
+from towline.coordinator.state.retention import key_of_call, submission_name
 from towline.protocol.base import JobId
 from towline.protocol.jobs import JobSpec, Stored
 from towline.protocol.steps import numbers_in
@@ -84,7 +84,7 @@ def _side_jobs(context: Context, job: Job, submitter: JobId, followed: set[JobId
     queue = tables.specs[submitter].queue
     names = list(map(str, numbers_in(queue.beside or ()))) if queue else []
     for index in range(caller.calls_taken):
-        call = submission_name(caller.user, f"(call {index + 1} of job {caller.id})")
+        call = submission_name(caller.user, key_of_call(caller, index))
         if call != job.origin and (submission := tables.submissions.get(call)):
             names += submission.jobs
     others = (tables.jobs.get(name) for name in names if name not in followed)
@@ -95,8 +95,8 @@ def _followed(context: Context, replication: Replication, job: Job, taker: JobSp
     assert isinstance(job.state, Ended)
     spec = context.tables.specs[job.id]
     run = Run(int(job.id), int(job.submitted_at * 1e9), int(job.state.at * 1e9))
-    run.earlier_tries = [int(name) for name in (*job.rerun_of, *(each.parent for each in spec.branchings))]
-    run.earlier_tries = run.earlier_tries if job.branch_point else run.earlier_tries[: len(job.rerun_of)]
+    parents = [each.parent for each in spec.branchings] if job.branch_point else []  # later legs have them too
+    run.earlier_tries = list(map(int, job.rerun_of + parents))
     run.delivered = [each.pattern for each in spec.deliveries]
     result = replication.stored(job.result) if job.result else None
     directory = spec.input_path.removeprefix(taker.input_path).lstrip("/") or "."

@@ -31,6 +31,10 @@ def submission_name(user: str, key: str) -> str:
     return blake3(f"{user}\0{key}".encode()).hexdigest()[:32]
 
 
+def key_of_call(caller: Job, call: int) -> str:
+    return f"(call {call + 1} of job {caller.id})"
+
+
 def counted_roots(job: Job, spec: JobSpec) -> Iterator[Digest]:
     """The job's roots that must stay whole at two sites, the most precious first."""
     if job.output:

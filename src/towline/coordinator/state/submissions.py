@@ -23,7 +23,7 @@ from towline.coordinator.state.machine.events import Branched, Continued, KeyGiv
 from towline.coordinator.state.records import Job, Submission
 from towline.coordinator.state.repeats import Repeats
 from towline.coordinator.state.replication import Copying, Replication
-from towline.coordinator.state.retention import Retention, submission_name
+from towline.coordinator.state.retention import Retention, key_of_call, submission_name
 from towline.coordinator.state.story import page_keys
 from towline.coordinator.state.tied_events import inherited_puts
 from towline.protocol.api import roots_of
@@ -297,12 +297,12 @@ class Submissions:
         return jobs
 
     def made_by(self, caller: Job, call: int) -> list[JobId]:
-        return self.known(caller.user, _key_of_call(caller, call)) or []
+        return self.known(caller.user, key_of_call(caller, call)) or []
 
     def add_for(self, caller: Job, call: int, specs: list[JobSpec]) -> list[JobId]:
         """For jobs that name only the caller's roots, which are durable already."""
         context, tables = self._context, self._context.tables
-        name = submission_name(caller.user, _key_of_call(caller, call))
+        name = submission_name(caller.user, key_of_call(caller, call))
         jobs = [str(tables.meta.next_job + index) for index in range(len(specs))]
         tables.meta.next_job += len(jobs)
         tables.submissions.put(name, Submission(jobs=jobs, level=LEVEL, asked_in=tables.meta.revision))
@@ -321,10 +321,6 @@ class Submissions:
         if isinstance(answer, Refusal) and answer.code in ("storage", "lost"):
             self._retention.give_up_upload(name, str(answer))
         self._context.instruct(AnswerSubmission(pending.ticket, answer))
-
-
-def _key_of_call(caller: Job, call: int) -> str:
-    return f"(call {call + 1} of job {caller.id})"
 
 
 def _in_turn(spec: JobSpec, job: JobId) -> JobSpec:

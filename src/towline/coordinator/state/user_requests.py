@@ -291,6 +291,7 @@ class UserRequests:
             self.context.apply(job, events.TerminationOver(BeingRemoved()))
             self.lifecycle.dependencies.advance(job)
             self.submissions.remove(job)
+            self.lifecycle.dependencies.note_removal(job.id)
         self.submissions.forget_keys(jobs)
         note_removals(tables, jobs)
 
