@@ -7,8 +7,8 @@ while the second leg runs. The total is 1, and all jobs complete.
 
 **Cause.** A job's own `sbatch` followed a namesake only while that had not ended.
 
-**Fix.** An ended namesake of the same chain is a side job, whose changes are now merged. A namesake that has submitted jobs itself, or
-belongs to another chain, is still not merged once it has ended. See [the design](../merging-followed-jobs.md).
+**Fix.** An ended namesake of the same chain is mostly a side job, whose changes are now merged. The call also follows any other namesake
+from the same directory that has ended since the caller was submitted. See [the design](../merging-followed-jobs.md).
 
-**Test.** `test_a_leg_gets_the_side_jobs_of_earlier_legs_that_have_ended_even_after_those_legs_are_removed`, in
+**Test.** `test_singleton_in_a_job_follows_a_namesake_that_ended_while_the_caller_ran`, and the test of side jobs, in
 `tests/end_to_end/test_followers.py`.

@@ -110,3 +110,14 @@ def test_so_do_those_that_a_job_submits_even_past_one_that_is_cancelled(me, gate
     (gates / "go").touch()
     me("wait", "turns:3")
     assert me("logs", "turns:3").stdout == "60\n"
+
+
+def test_singleton_in_a_job_follows_a_namesake_that_ended_while_the_caller_ran(me, gates):  # noqa: F811
+    write(me, f"{HEAD} -d singleton\n{DAY}", "single")
+    write(me, f"{HEAD}\n{gate(gates / 'go')}; sbatch --parsable single")
+    [caller] = me("submit", "job.slurm").stdout.split()
+    completed(me, "single")
+    (gates / "go").touch()
+    me("wait", caller)
+    me("wait", second := me("logs", caller).stdout.strip())
+    assert me("logs", second).stdout == "60\n"

@@ -93,7 +93,11 @@ class QueueCalls:
             if other.user != job.user:
                 continue
             spec = tables.specs[other.id]
-            if call.is_singleton and (spec.name, spec.branchings) == (call.spec.name, line) and not other.outcome:
+            if (
+                call.is_singleton
+                and (spec.name, spec.branchings) == (call.spec.name, line)
+                and self._is_news(other, job)
+            ):
                 follows.setdefault(other.id, "any")
             for word in found.keys() & {other.id, *((spec.queue.alias, spec.queue.array_id) if spec.queue else ())}:
                 found[word].append(other)
@@ -101,6 +105,14 @@ class QueueCalls:
         named, one_must_fail = dependencies_of((jobs, asked[word]) for word, jobs in meant.items())
         follows, unknown = follows | named, sorted(word for word, jobs in meant.items() if not jobs)
         return {name: follows[name] for name in [job.id, *sorted(follows, key=int)]}, one_must_fail, unknown
+
+    def _is_news(self, namesake: Job, caller: Job) -> bool:
+        """Whether it has yet to end, or has changed the caller's directory since the caller was submitted."""
+        if not isinstance(namesake.state, Ended):
+            return True
+        own, theirs = self._context.tables.specs[caller.id], self._context.tables.specs[namesake.id]
+        is_had = own.queue is not None and namesake.id in own.queue.follows
+        return namesake.state.at > caller.submitted_at and theirs.input_path == own.input_path and not is_had
 
     def _meant(self, caller: Job, id: QueueId, candidates: Sequence[Job]) -> list[JobId]:
         """Reruns and branches repeat an alias or a member. Of those, it means the one nearest to the caller.
