@@ -6,6 +6,7 @@ It uses the cores that it is allowed, so narrow them with taskset. Rates are med
 CPU time is that of all threads, so a TCP row counts both ends.
 """
 
+from towline.pilot.run_directory import RunPath
 import argparse
 import contextlib
 import ctypes
@@ -205,7 +206,7 @@ def run_without_avx512(module):
         [flag for flag in cpu_flags() if "avx512" not in flag and flag not in ("vaes", "vpclmulqdq")], {}
     )
     with tempfile.TemporaryDirectory() as directory:
-        NodePage(Path(directory))
+        NodePage(RunPath(Path(directory)))
         env |= {"LD_PRELOAD": str(layout.LIBRARY), "TOWLINE_RUN_DIR": directory}
         arguments = [word for word in sys.argv[1:] if word != "--without-avx512"]
         return subprocess.run([sys.executable, "-m", module, *arguments], env=os.environ | env).returncode

@@ -1,5 +1,6 @@
 """Jobs that an earlier release launched or accepted."""
 
+from towline.pilot.run_directory import RunPath
 import pytest
 from msgspec.structs import replace
 
@@ -38,7 +39,7 @@ def test_a_job_keeps_the_level_of_its_first_launch(monkeypatch):
 
 
 def test_the_level_is_the_second_word_of_the_page_that_ranks_read(tmp_path):
-    NodePage(tmp_path, 7)
+    NodePage(RunPath(tmp_path), 7)
     assert memoryview((tmp_path / "node.page").read_bytes()).cast("q")[1] == 7
 
 

@@ -1,5 +1,6 @@
 """The router's parts on their own: the trunk on a simulated network, and its decoders under random input."""
 
+from towline.pilot.run_directory import RunPath
 import contextlib
 import random
 import socket
@@ -195,7 +196,7 @@ def test_a_sealed_wire_yields_nothing_that_was_not_sent(seed):
 @pytest.fixture
 def post(tmp_path):
     """The router of node 0, which has rank 0. Rank 1 is on node 1, and rank 2 on node 2."""
-    file = NodeFile.create(tmp_path, 1, 3, [0], 4096, Limits(*[1] * 8), own_cores=False, spin_s=0)
+    file = NodeFile.create(RunPath(tmp_path), 1, 3, [0], 4096, Limits(*[1] * 8), own_cores=False, spin_s=0)
     return Deliveries(file, [0, 1, 2], 0), file.mailboxes[0].from_router[0]
 
 

@@ -1,5 +1,6 @@
 """MPI_Comm_spawn: its processes are part of the job in every way."""
 
+from towline.pilot.run_directory import RunPath
 import contextlib
 import shutil
 import subprocess
@@ -174,7 +175,7 @@ async def test_mailboxes_never_outgrow_a_small_dev_shm(tmp_path, monkeypatch):
         (run_dir := tmp_path / str(free_bytes)).mkdir()
         async with contextlib.AsyncExitStack() as stack:
             stack.push_async_callback(
-                (other := Fabric(replace(mesh.contexts[0], run_dir=run_dir), *planned_steps(mesh.spec))).close
+                (other := Fabric(replace(mesh.contexts[0], run_dir=RunPath(run_dir)), *planned_steps(mesh.spec))).close
             )
             await other.start([saved])
             return other.spawned(), sum(file.stat().st_size for file in run_dir.glob("mailbox.*"))

@@ -1,5 +1,6 @@
 """What a proxy keeps and reads for its ranks follows their partners, and not the job's width."""
 
+from towline.pilot.run_directory import RunPath
 import random
 import tempfile
 from pathlib import Path
@@ -20,7 +21,7 @@ def run_dir():
 
 def wide_node(run_dir):
     limits = node_file.Limits(*[1] * 8)
-    return node_file.NodeFile.create(run_dir, 1, RANKS, range(4), 1 << 14, limits, own_cores=False, spin_s=0)
+    return node_file.NodeFile.create(RunPath(run_dir), 1, RANKS, range(4), 1 << 14, limits, own_cores=False, spin_s=0)
 
 
 def count(mailbox, peer, sent_bytes, routed_records):

@@ -9,6 +9,7 @@ import pytest
 
 from towline.embedded import describe_local
 from towline.pilot.fence import Fence
+from towline.pilot.run_directory import RunPath
 
 
 @pytest.fixture
@@ -23,7 +24,7 @@ async def fenced(tmp_path, monkeypatch):
     site = home.deployment.sites["a"]
     site.readable, site.node_path = [str(tmp_path), "~/open"], f"{tmp_path}/pilots/$PILOT"
     fence = Fence(home, "a", "ann")
-    await fence.build(tmp_path / "own", tmp_path / "read", None)
+    await fence.build(RunPath(tmp_path / "own"), tmp_path / "read", None)
 
     def run(script):
         command = [*fence.entry, "/bin/sh", "-c", f"cd {tmp_path}; exec 2>&1; {script}"]

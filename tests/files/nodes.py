@@ -1,5 +1,6 @@
 """Several nodes' working directories in this process, used by real processes. Nothing else of a proxy runs."""
 
+from towline.pilot.run_directory import RunPath
 import asyncio
 import contextlib
 import itertools
@@ -180,6 +181,7 @@ class Job:
             run_dir = self.path / f"e{self.epoch}n{node}"
             (data_dir := self.path / f"e{self.epoch}n{node}-data").mkdir()
             run_dir.mkdir()
+            run_dir = RunPath(run_dir)
             self.pages.append(page := NodePage(run_dir))
             page.lease_until(1e9)
             peers, fail, break_off = self.switch.peers(node), self.failures.append, self.breaks.append

@@ -1,5 +1,6 @@
 """Programs that do without the C library change nothing in silence, on new kernels and on old ones."""
 
+from towline.pilot.run_directory import RunPath
 import asyncio
 import errno
 import fcntl
@@ -371,6 +372,6 @@ async def test_a_static_program_sees_the_ids_of_the_ranks_first_account(job):
     """The first account is only said to be another."""
     (a,) = await job.start(1)
     name = await a.shell("id -un")
-    owner.publish(Path(job.environment(0)["TOWLINE_RUN_DIR"]), 0, (4242, 4343))
+    owner.publish(RunPath(Path(job.environment(0)["TOWLINE_RUN_DIR"])), 0, (4242, 4343))
     script = "touch f; busybox id -u; busybox id -g; busybox stat -c %u:%g f; busybox chown 4242:4343 /dev/stdout"
     assert await a.shell(f"{script}; busybox whoami") == f"4242\n4343\n4242:4343\n{name}"

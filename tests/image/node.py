@@ -1,5 +1,6 @@
 """Drives `Processes` as a proxy does, with a store in memory and a working directory that is copied at each cut."""
 
+from towline.pilot.run_directory import RunPath
 import asyncio
 import contextlib
 import os
@@ -80,8 +81,9 @@ class Job:
         launch.repeats, launch.level = self.repeats, LEVEL
         context = NodeContext(
             **dict.fromkeys(NodeContext.__dataclass_fields__)
-            | {"launch": launch, "node": 0, "run_dir": self.run_dir, "data_dir": node, "cache_dir": node / "cache"}
-            | {"page": NodePage(self.run_dir), "reader": self.store, "break_off": self.broken.append}
+            | {"launch": launch, "node": 0, "data_dir": node, "cache_dir": node / "cache"}
+            | {"run_dir": (run_dir := RunPath(self.run_dir))}
+            | {"page": NodePage(run_dir), "reader": self.store, "break_off": self.broken.append}
             | {"fence": NoFence()}
         )
         self.processes = Processes(context, {"work": self.work, "bundle": self.bundle})

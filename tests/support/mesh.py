@@ -1,5 +1,6 @@
 """One incarnation's fabrics and real ranks in the test's own process, joined by links that the test can damage."""
 
+from towline.pilot.run_directory import RunPath
 import asyncio
 import contextlib
 import itertools
@@ -151,13 +152,13 @@ class Mesh:
         for index, node in enumerate(nodes):
             run_dir, data_dir = self._memory / str(index), self._output / str(index)
             run_dir.mkdir(), data_dir.mkdir()
-            page = NodePage(run_dir, self.level)
+            page = NodePage(RunPath(run_dir), self.level)
             page.lease_until(now_s() + 3600)
             context = NodeContext(
                 launch=launch,
                 node=index,
                 home=_HOME,
-                run_dir=run_dir,
+                run_dir=RunPath(run_dir),
                 data_dir=data_dir,
                 cache_dir=self.path,
                 cores=node.ranks if self.own_cores else [],

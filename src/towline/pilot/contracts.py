@@ -24,6 +24,7 @@ from towline.host.home import Home
 from towline.net.link import Link
 from towline.pilot.fence import NoFence
 from towline.pilot.page import NodePage
+from towline.pilot.run_directory import RunPath
 from towline.protocol.base import Digest
 from towline.protocol.gang_tree import GangTree
 from towline.protocol.looks import Look
@@ -64,7 +65,7 @@ class NodeContext:
     launch: Launch
     node: int  # this node's index in `launch.nodes`
     home: Home
-    run_dir: Path  # fresh, private, short and in memory: sockets and shared pages
+    run_dir: RunPath  # fresh, private, short and in memory: sockets and shared pages
     data_dir: Path  # fresh and private, on the node's disk
     cache_dir: Path  # on the node's disk, shared by all incarnations on this pilot's node
     cores: Sequence[int]  # those that this node's ranks have to themselves; empty if cores are oversubscribed

@@ -2,16 +2,16 @@
 
 import mmap
 import os
-from pathlib import Path
 
 from towline.host.clock import now_s
 from towline.host.layouts import image as native
+from towline.pilot.run_directory import RunPath
 from towline.protocol.levels import LEVEL
 
 
 class NodePage:
-    def __init__(self, run_dir: Path, level: int = LEVEL) -> None:
-        fd = os.open(run_dir / "node.page", os.O_RDWR | os.O_CREAT, 0o600)
+    def __init__(self, run_dir: RunPath, level: int = LEVEL) -> None:
+        fd = (run_dir / "node.page").open(os.O_RDWR | os.O_CREAT)
         try:
             os.ftruncate(fd, mmap.PAGESIZE)
             self._page = native.NodePage.from_buffer(mmap.mmap(fd, mmap.PAGESIZE))

@@ -23,7 +23,7 @@ def write(context: NodeContext) -> None:
     for index, node in enumerate(nodes):
         for rank in node.ranks:
             node_of[rank] = index
-    (context.run_dir / "nodes").write_bytes(node_of)
+    (context.run_dir / "nodes").write_bytes(bytes(node_of))
     is_by_node = context.launch.level >= Since.ADDRESSES_BY_NODE
     (context.run_dir / "addresses").write_bytes(_entries(nodes if is_by_node else (nodes[index] for index in node_of)))
     far = (node for node in nodes if node.ranks and node.endpoint.site != nodes[context.node].endpoint.site)

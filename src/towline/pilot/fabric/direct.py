@@ -49,7 +49,8 @@ class DirectSockets:
         self._broken = False
         self._should_look = asyncio.Event()
         self._courier = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
-        self._run_dir_fd = os.open(context.run_dir, os.O_PATH)
+        with context.run_dir.opened_folder() as folder:
+            self._run_dir_fd = os.dup(folder)
         self._watching = asyncio.create_task(self._watch())
         self._dialler = PairDialler(context, near, self._claim_for, self._adopt)
 
@@ -141,8 +142,7 @@ class DirectSockets:
         for (rank, peer), sock in self._sockets.items():
             try:
                 while data := sock.recv(_READ_BYTES):
-                    with open(self._context.run_dir / f"spill.{rank}.{peer}", "ab") as spill:
-                        spill.write(pack_record(peer, data))
+                    (self._context.run_dir / f"spill.{rank}.{peer}").write_bytes(pack_record(peer, data), os.O_APPEND)
                     self._mailboxes[rank].post_notice()
                 raise ConnectionResetError("closed by the other end")
             except BlockingIOError:

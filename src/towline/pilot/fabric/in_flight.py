@@ -5,12 +5,13 @@ of each pair's stream, and then whole parcels. That says nothing of where ranks 
 """
 
 import asyncio
+import os
 from collections.abc import Iterable, Mapping, Sequence
-from pathlib import Path
 
 import msgspec
 
 from towline.pilot.fabric.router.node_file import Mailbox, NodeFile, Phase
+from towline.pilot.run_directory import RunPath
 from towline.protocol.base import Digest, Record
 from towline.protocol.spawned import is_spawned, root_rank_of
 from towline.protocol.versions import decode_versioned
@@ -79,7 +80,7 @@ class InFlight:
         self._records = {}
 
 
-def saved_path(run_dir: Path, rank: int) -> Path:
+def saved_path(run_dir: RunPath, rank: int) -> RunPath:
     """The rank reads this before anything else, and removes it."""
     return run_dir / f"saved.{rank}"
 
@@ -99,7 +100,7 @@ async def read(saved: Sequence[Digest], reader: Reader, ranks: Sequence[int]) ->
     return [msgspec.structs.replace(receiver, highest_calls=highest) for receiver in local]
 
 
-async def restore(receivers: Sequence[Receiver], reader: Reader, run_dir: Path, file: NodeFile) -> None:
+async def restore(receivers: Sequence[Receiver], reader: Reader, run_dir: RunPath, file: NodeFile) -> None:
     async def fetch(receiver: Receiver) -> None:
         if is_spawned(receiver.rank):
             file.add_spawned(receiver.rank)
@@ -107,7 +108,7 @@ async def restore(receivers: Sequence[Receiver], reader: Reader, run_dir: Path, 
         file.mailboxes[receiver.rank].highest_calls = receiver.highest_calls
         for chunk in receiver.chunks:
             data = await reader.get(chunk)
-            with open(saved_path(run_dir, receiver.rank), "ab") as unread:
+            with open(saved_path(run_dir, receiver.rank).open(os.O_WRONLY | os.O_CREAT | os.O_APPEND), "ab") as unread:
                 unread.write(data)
 
     await asyncio.gather(*map(fetch, receivers))

@@ -31,4 +31,4 @@ class LaunchedWorld:
     def close(self) -> None:
         for purpose in list(self._purposes):
             self.stop_listening(purpose)
-        shutil.rmtree(self.directory, ignore_errors=True)
+        shutil.rmtree(self.directory.unchecked, ignore_errors=True)  # which follows no link

@@ -64,7 +64,7 @@ class PairDialler:
         """Raises OSError."""
         async with asyncio.timeout(_LIMIT_S):
             key, address = await asyncio.shield(self._offer_of(node))
-            sock = await sockets.connect(address, self._context.run_dir, bursts=True)
+            sock = await sockets.connect(address, self._context.run_dir.top, bursts=True)
         # No limit from here on: the other end may have given its rank the socket, and then this one must have it too.
         with sockets.closed_on_error(sock):
             sock.send(_CALL.pack(self._context.node, *pair, _proof(key, b"call", pair)))
@@ -96,11 +96,11 @@ class PairDialler:
     def _address_beside(self, link: Link) -> str:
         """Listens on the network over which the other node has called, since that is the fastest that joins the two."""
         if link.sock.family == socket.AF_UNIX:
-            address = f"{sockets.UNIX}{self._context.run_dir}/pairs.sock"
+            address = f"{sockets.UNIX}{self._context.run_dir.unchecked}/pairs.sock"
         else:
             address = sockets.join_address(link.sock.getsockname()[0], 0)
         if address not in self._listeners:
-            listener = self._listeners[address] = sockets.bind(address, self._context.run_dir)
+            listener = self._listeners[address] = sockets.bind(address, self._context.run_dir.top)
             sockets.favour_bursts(listener)  # which its sockets inherit
             self._spawn(self._listen(listener))
         return sockets.bound_address(self._listeners[address], address)

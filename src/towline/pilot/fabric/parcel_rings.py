@@ -6,10 +6,10 @@ See native/fabric/transport/parcels.c. Without the file those messages travel in
 import mmap
 import os
 from collections.abc import Sequence
-from pathlib import Path
 
 from towline.host.layouts.fabric import COUNTER_BYTES, FILLER, PARCEL_RING_BYTES, SAVED_AS_PARCEL
 from towline.pilot.fabric.router.node_file import Ring, pack_record
+from towline.pilot.run_directory import RunPath
 
 NAME = "fabric.parcels"
 
@@ -19,9 +19,9 @@ def file_bytes(local_ranks: int) -> int:
 
 
 class ParcelRings:
-    def __init__(self, run_dir: Path, local: Sequence[int], salt: int) -> None:
+    def __init__(self, run_dir: RunPath, local: Sequence[int], salt: int) -> None:
         self._local, self._salt, self._path = local, salt, run_dir / NAME
-        with open(os.open(run_dir / NAME, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600), "r+b") as file:
+        with open(self._path.open(os.O_RDWR | os.O_CREAT | os.O_EXCL), "r+b") as file:
             file.truncate(file_bytes(len(local)))
             self._memory = memoryview(mmap.mmap(file.fileno(), 0))
 
@@ -32,7 +32,8 @@ class ParcelRings:
         counters = self._memory[rings_end:].cast("Q")
         consumed = counters[:: COUNTER_BYTES // 8].tolist()
         places = (pair * PARCEL_RING_BYTES + position % PARCEL_RING_BYTES for pair, position in enumerate(consumed))
-        with self._path.open("rb") as file:  # a look through the mapping would allocate each ring that was never used
+        # A look through the mapping would allocate each ring that was never used.
+        with open(self._path.open(os.O_RDONLY), "rb") as file:
             stamps = memoryview(b"".join(os.pread(file.fileno(), 8, place) for place in places)).cast("Q")
         records = dict.fromkeys(self._local, b"")
         for pair, position in enumerate(consumed):

@@ -8,12 +8,10 @@ import shutil
 import socket
 from collections import Counter, defaultdict
 from collections.abc import Sequence
-from pathlib import Path
 
 import msgspec
 
 from towline.host.tasks import together
-from towline.net.sockets import short_path
 from towline.pilot.contracts import Frozen, NodeContext, RankSetup
 from towline.pilot.fabric import addresses, environment, in_flight, parcel_rings, placement
 from towline.pilot.fabric.direct import DirectSockets
@@ -23,6 +21,7 @@ from towline.pilot.fabric.router.control import Routes
 from towline.pilot.fabric.router.node_file import MAX_PLANES, RINGS, Limits, Mailbox, NodeFile, Phase, pack_record
 from towline.pilot.fabric.routing import Routing
 from towline.pilot.fabric.spawn_request import CannotSpawn
+from towline.pilot.run_directory import RunPath
 from towline.protocol.base import Digest, Record
 from towline.protocol.levels import Since
 from towline.protocol.spawned import SPAWNS_PER_RANK, is_spawned, root_rank_of, spawned_ids_of
@@ -81,10 +80,10 @@ def _share_out(free_bytes: int, local_ranks: int, planes: int, spawned: int) -> 
     return size, free_bytes // (2 * rings_in_use * size)
 
 
-def _write_topology(run_dir: Path) -> None:
+def _write_topology(run_dir: RunPath) -> None:
     """All worlds share it, since a rank may have it open at a cut that is still being stored when its step ends."""
     if not (path := run_dir / environment.TOPOLOGY_NAME).exists():
-        path.write_text(environment.TOPOLOGY)
+        path.write_bytes(environment.TOPOLOGY.encode())
 
 
 def prepare_serial_steps(context: NodeContext) -> None:
@@ -158,7 +157,7 @@ class Fabric:
         planes = min(MAX_PLANES, max(len(node.ranks) for node in context.launch.nodes)) if self._far else 1
         # Each plane that sends has lanes to dial, and gains nothing without a core for each of its halves.
         sending_planes = max(1, min(planes, len(self._local), len(os.sched_getaffinity(0)) // 2))
-        free_bytes = shutil.disk_usage(context.run_dir).free
+        free_bytes = shutil.disk_usage(context.run_dir.top).free
         ring_bytes, self._most_spawned = _share_out(free_bytes, len(self._local), planes, spawned)
         self._make_mailboxes(ring_bytes, planes, sending_planes)
         if context.launch.level >= Since.OWN_COLLECTIVES:
@@ -223,7 +222,7 @@ class Fabric:
 
     def _listen_for_reports(self) -> None:
         self._reports = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
-        with short_path(self._context.run_dir / "fabric.sock") as path:
+        with (self._context.run_dir / "fabric.sock").address() as path:
             self._reports.bind(path)
         asyncio.get_running_loop().add_reader(self._reports, self._read_reports)
 

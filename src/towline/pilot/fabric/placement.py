@@ -5,11 +5,11 @@ a newer one together. So the figures here may change between releases, and no re
 """
 
 from collections.abc import Sequence
-from pathlib import Path
 from typing import NamedTuple
 
 from towline.host.layouts import fabric as native
 from towline.host.layouts import packer
+from towline.pilot.run_directory import RunPath
 from towline.protocol.levels import Since
 from towline.protocol.networks import TCP
 from towline.protocol.orders import Launch
@@ -52,7 +52,7 @@ def _tuning_for(launch: Launch) -> Tuning:
     return TUNING._replace(**_ON_A_PROVIDER) if has_provider else TUNING
 
 
-def write(run_dir: Path, launch: Launch, node_of: Sequence[int]) -> None:
+def write(run_dir: RunPath, launch: Launch, node_of: Sequence[int]) -> None:
     if launch.level < Since.DIRECT_VARIED_COLLECTIVES:
         # Between nodes its old C would send bundles, which a rank that starts MPI on today's C cannot read.
         node_of = [0] * len(node_of)

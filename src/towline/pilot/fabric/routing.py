@@ -54,7 +54,7 @@ class Routing:
                 [sys.executable, "-m", "towline.pilot.fabric.router", *map(str, fds)],
                 stdin=subprocess.DEVNULL,
                 pass_fds=fds,
-                cwd=context.run_dir,
+                cwd=f"/proc/self/fd/{stack.enter_context(context.run_dir.opened_folder())}",
                 env=os.environ | _ALLOCATOR,
             )
         halves = [self._attend(ours) for ours, _ in pairs]

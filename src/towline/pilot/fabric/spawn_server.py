@@ -9,10 +9,9 @@ import contextlib
 import socket
 import struct
 from collections.abc import Awaitable, Callable
-from pathlib import Path
 
-from towline.net.sockets import short_path
 from towline.pilot.fabric.spawn_request import MAX_REQUEST_BYTES, CannotSpawn, SpawnRequest, parse
+from towline.pilot.run_directory import RunPath
 
 _HEADER = struct.Struct("<ii")  # the caller, and how often it has asked before
 _STARTED, _ASK_AGAIN = b"+", b"?"
@@ -21,9 +20,9 @@ _MAX_TRIES = 200  # 50 ms apart
 Start = Callable[[int, SpawnRequest], Awaitable[None]]
 
 
-def listen(run_dir: Path) -> socket.socket:
+def listen(run_dir: RunPath) -> socket.socket:
     listener = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
-    with short_path(run_dir / "spawn.sock") as path:
+    with (run_dir / "spawn.sock").address() as path:
         listener.bind(path)
     listener.listen(socket.SOMAXCONN)
     return listener

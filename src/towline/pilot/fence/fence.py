@@ -22,6 +22,7 @@ from towline.host.descriptors import memfd_create
 from towline.host.home import Home
 from towline.pilot.directories import MEMORY_PATH, account_name
 from towline.pilot.fence.plan import Access, Plan, plan_for
+from towline.pilot.run_directory import RunPath
 from towline.protocol.jobs import WRITABLE_VARIABLE
 from towline.protocol.orders import Launch
 from towline.store.tree import MAX_LINKS
@@ -47,7 +48,9 @@ class NoFence:
     entry_fds: Sequence[int] = ()  # which that command must inherit
     queues: bytes | None = None  # a directory that lists the job's POSIX message queues
 
-    async def build(self, run_dir: Path, data_dir: Path, bundle: Path | None, network_dir: Path | None = None) -> None:
+    async def build(
+        self, run_dir: RunPath, data_dir: Path, bundle: Path | None, network_dir: Path | None = None
+    ) -> None:
         """Call it before any process starts. Raises OSError."""
 
     def close(self) -> None:
@@ -95,9 +98,11 @@ class Fence(NoFence):
         self._plan = Plan()
         self._fds: dict[str, int] = {}  # by the paths at which they were opened inside
 
-    async def build(self, run_dir: Path, data_dir: Path, bundle: Path | None, network_dir: Path | None = None) -> None:
+    async def build(
+        self, run_dir: RunPath, data_dir: Path, bundle: Path | None, network_dir: Path | None = None
+    ) -> None:
         (run_dir / _MARK).touch()
-        own = {run_dir: Access.WRITE, data_dir: Access.READ, data_dir / "files": Access.WRITE}
+        own = {run_dir.unchecked: Access.WRITE, data_dir: Access.READ, data_dir / "files": Access.WRITE}
         own |= {network_dir: Access.WRITE} if network_dir else {}
         await self.make(own | ({bundle: Access.READ} if bundle else {}))
 

@@ -199,7 +199,7 @@ class Workspace:
 
     def _lay_out(self, files: SavedFiles) -> LaidOut:
         context = self._context
-        laid = lay_out(self._replica, files, (context.run_dir, context.data_dir, context.cache_dir, NATIVE_DIR))
+        laid = lay_out(self._replica, files, (context.run_dir.top, context.data_dir, context.cache_dir, NATIVE_DIR))
         self._cuts.audit.note_laid_out(laid.directories)
         return laid
 
@@ -494,12 +494,12 @@ def _make_file_table(context: NodeContext, root: Path) -> FileTable:
     alone = len(context.launch.nodes) == 1
     most_files = MAX_FILES if context.launch.level >= Since.MORE_FILES else FIRST_FILES
     path, epoch = context.run_dir / "files.board", context.launch.incarnation.epoch
-    file_table = FileTable(path, root, epoch, alone=alone, most_files=most_files)
+    file_table = FileTable(path.unchecked, root, epoch, alone=alone, most_files=most_files)
     spans_sites = len({node.endpoint.site for node in context.launch.nodes}) > 1
     if 1 < len(context.launch.nodes) <= MOST_EAGER_NODES:
         file_table.header.small_bytes = _SMALL_BYTES_ACROSS_SITES if spans_sites else _SMALL_BYTES
     not_data = b"\0".join(NOT_DATA)
     file_table.header.not_data[: len(not_data)] = not_data
     for name in ("board", "socket"):
-        (root / f".{name}").symlink_to(context.run_dir.resolve() / f"files.{name}")
+        (root / f".{name}").symlink_to(context.run_dir.top.resolve() / f"files.{name}")
     return file_table

@@ -6,7 +6,6 @@ import os
 import stat
 from collections.abc import Sequence
 from functools import lru_cache
-from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
@@ -26,6 +25,7 @@ from towline.pilot.image.refusals import UnknownState, Unsupported
 from towline.pilot.process.layout import PAGE_BYTES
 from towline.pilot.process.procfs import Region
 from towline.pilot.process.remote_process import RemoteProcess
+from towline.pilot.run_directory import RunPath
 
 MAP_GROWSDOWN, _MAP_NORESERVE, MADV_WIPEONFORK = 0x100, 0x4000, 18
 _FLAGS = {b"gd": MAP_GROWSDOWN, b"nr": _MAP_NORESERVE}
@@ -81,11 +81,11 @@ def _mapping_of_file(region: Region, source: Place) -> Mapping:
 class MappedFiles:
     """Finds the file behind a mapping, once for all the processes of a cut."""
 
-    def __init__(self, node: NodeFiles, run_dir: Path) -> None:
+    def __init__(self, node: NodeFiles, run_dir: RunPath) -> None:
         self.status: dict[bytes, os.stat_result] = {}
         self._node, self._roots = node, node.roots
         self._places: dict[tuple[bytes, int], Place | None] = {}
-        self._run_dir = bytes(run_dir.resolve()) + b"/"
+        self._run_dir = bytes(run_dir.top.resolve()) + b"/"
 
     def is_towlines(self, region: Region) -> bool:
         """Whether it shows one of the files that the proxy shares with the job's processes."""

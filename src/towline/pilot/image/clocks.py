@@ -10,11 +10,11 @@ import time
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from functools import cache
-from pathlib import Path
 
 from towline.host.layouts import image as native
 from towline.host.layouts import packer
 from towline.pilot.process import procfs
+from towline.pilot.run_directory import RunPath
 
 Readings = Mapping[int, int]  # nanoseconds by clock
 
@@ -52,7 +52,7 @@ class RankClocks:
         """Monitors tell a process from a later one of the same id by its start. Mirrors native/image/proc.c."""
         return self.starts.get(pid, max(0, host_ticks + int(self.offsets_ns.get(time.CLOCK_BOOTTIME, 0) / _TICK_NS)))
 
-    def publish(self, run_dir: Path, rank: int) -> None:
+    def publish(self, run_dir: RunPath, rank: int) -> None:
         offsets = [self.offsets_ns.get(_SAME_AS.get(clock, clock), 0) for clock in range(native.CLOCKS)]
         (run_dir / f"clocks-{rank & 0xFFFF_FFFF}").write_bytes(_FILE.pack(*offsets, *_vdso_part_bytes()))
         for pid, ticks in self.starts.items():

@@ -15,7 +15,6 @@ import socket
 import struct
 from collections.abc import Callable, Collection, Iterable, Iterator
 from dataclasses import dataclass, field
-from pathlib import Path
 
 from towline.host.clock import now_s
 from towline.pilot.contracts import CannotCut
@@ -23,6 +22,7 @@ from towline.pilot.image.refusals import DidNotStop, StandsStill
 from towline.pilot.image.suspended import is_suspended_rank
 from towline.pilot.process import layout, procfs
 from towline.pilot.process.remote_process import RemoteProcess
+from towline.pilot.run_directory import RunPath
 
 _FIRST_RETRY_S, _LAST_RETRY_S = 0.001, 0.02
 _LIMIT_S = 20.0  # a no-cut section may be waiting for a file from another site
@@ -52,7 +52,7 @@ class Parked:
             remote.dismiss()
 
 
-async def park_all(run_dir: Path, rank_parent_pid: int, accounted_for: Callable[[Parked], bool]) -> Parked:
+async def park_all(run_dir: RunPath, rank_parent_pid: int, accounted_for: Callable[[Parked], bool]) -> Parked:
     """`accounted_for` must confirm that every rank is among the parents in `children`, or known to have ended."""
     if not os.path.exists("/proc/thread-self/children"):
         raise CannotCut("this node's kernel lacks CONFIG_CHECKPOINT_RESTORE. Keep the job off its site", lasting=True)
@@ -69,7 +69,7 @@ async def park_all(run_dir: Path, rank_parent_pid: int, accounted_for: Callable[
             retry_s = min(retry_s * 1.3, _LAST_RETRY_S)
 
 
-async def park_those_that_can(run_dir: Path, members: Collection[int], within_s: float) -> Parked:
+async def park_those_that_can(run_dir: RunPath, members: Collection[int], within_s: float) -> Parked:
     """For a look at the processes, which is wanted most when one of them hangs."""
     with _gathering(run_dir) as (listener, parked):
         while (running := _ready_to_park(members, parked)) and now_s() - parked.since_s < within_s:
@@ -88,11 +88,12 @@ def _ready_to_park(members: Collection[int], parked: Parked) -> list[int]:
 
 
 @contextlib.contextmanager
-def _gathering(run_dir: Path) -> Iterator[tuple[socket.socket, Parked]]:
+def _gathering(run_dir: RunPath) -> Iterator[tuple[socket.socket, Parked]]:
     parked, path = Parked(), run_dir / layout.SOCKET_NAME
     with socket.socket(socket.AF_UNIX) as listener:
         try:
-            listener.bind(bytes(path))
+            with path.address() as address:
+                listener.bind(address)
             listener.listen(socket.SOMAXCONN)
             listener.setblocking(False)
             yield listener, parked

@@ -16,6 +16,7 @@ from towline.host.native import NATIVE_DIR
 from towline.pilot.fence import NoFence
 from towline.pilot.image.records import CannotRestore, OpenFile, Place
 from towline.pilot.process.layout import RUN_DIR
+from towline.pilot.run_directory import RunPath
 from towline.pilot.software.view import JobFiles
 
 _OUR_LIBRARIES = (f"{RUN_DIR}/native", f"{RUN_DIR}/lib")
@@ -77,9 +78,9 @@ class Roots:
 
 
 class StablePaths:
-    def __init__(self, run_dir: Path, roots: Mapping[str, Path]) -> None:
+    def __init__(self, run_dir: RunPath, roots: Mapping[str, Path]) -> None:
         targets = {"native": NATIVE_DIR, **{f"root-{name}": path for name, path in roots.items()}}
-        self._trees = {str(run_dir): RUN_DIR} | {str(path): f"{RUN_DIR}/{name}" for name, path in targets.items()}
+        self._trees = {str(run_dir.top): RUN_DIR} | {str(path): f"{RUN_DIR}/{name}" for name, path in targets.items()}
         abi, prefix, below = library_dirs()
         self._libraries = {str(path): f"{RUN_DIR}/lib{number}" for number, path in enumerate(library_dirs())}
         (run_dir / "lib1").mkdir()  # not the prefix's own folder, whose other libraries would replace the job's

@@ -427,7 +427,7 @@ class Processes:
             del self._ranks[rank]
             PidTable.withdraw(self._context.run_dir, rank)
         numbers = set(map(str, ranks))
-        for name in os.listdir(self._context.run_dir):
+        for name in self._context.run_dir.names():
             if (found := _FILE_OF_A_RANK.match(name)) and found[1] in numbers:
                 (self._context.run_dir / name).unlink(missing_ok=True)
 

@@ -16,6 +16,7 @@ from towline.host.descriptors import memfd_create
 from towline.pilot.fence.fence import NoFence, python_environment
 from towline.pilot.image import limits
 from towline.pilot.process import layout
+from towline.pilot.run_directory import RunPath
 from towline.protocol.settings import ProcessSettings
 
 
@@ -32,7 +33,7 @@ def _soft_limits(settings: ProcessSettings | None, stack_bytes: int | None) -> d
 class RankParent:
     """`on_lost` is called if the rank parent dies before `close`. The processes that it started die with it."""
 
-    def __init__(self, run_dir: Path, fence: NoFence, on_lost: Callable[[], None]) -> None:
+    def __init__(self, run_dir: RunPath, fence: NoFence, on_lost: Callable[[], None]) -> None:
         self._run_dir = run_dir
         self._on_lost = on_lost
         self._loop = asyncio.get_running_loop()
@@ -73,7 +74,7 @@ class RankParent:
             "argv": [os.fsencode(word) for word in argv],
             "env": {os.fsencode(name): os.fsencode(value) for name, value in env.items()},
             "cwd": bytes(cwd),
-            "run_dir": bytes(self._run_dir),
+            "run_dir": bytes(self._run_dir.unchecked),
             "run_dir_fd": layout.RUN_DIR_FD,
             "soft_limits": _soft_limits(settings, stack_bytes),
             "umask": settings.umask if settings else None,

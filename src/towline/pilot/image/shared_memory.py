@@ -5,7 +5,8 @@
 - A name belongs to the incarnation that has begun, and that noted it last. A name that none has noted is a person's.
 - A restored file gets its name only when the incarnation begins, since the one before may still be running here.
 - A name is removed only by its owner, by a later incarnation of that job, or to make way once the owner has died.
-- A fenced incarnation has a /dev/shm of its own, so it keeps that directory to itself.
+- A fenced incarnation has a /dev/shm of its own, so it keeps that directory to itself. Its notes lie in the run
+  directory, where its processes may write.
 """
 
 import contextlib
@@ -24,6 +25,7 @@ from towline.pilot.contracts import NodeContext
 from towline.pilot.directories import MEMORY_PATH, account_directory, remove_tree, try_lock
 from towline.pilot.image.records import CannotRestore, NameInUse
 from towline.pilot.process.node_objects import NOTES, SHARED_MEMORY_DIR, NodeObjects
+from towline.pilot.run_directory import RunPath
 
 _BEGUN = "begun"  # a link whose text is the epoch
 _MOST_TIDIED = 8
@@ -34,7 +36,7 @@ _LOCK_TRIES, _LOCK_RETRY_S = 500, 0.002
 class _Owner:
     directory: Path
     is_alive: bool
-    note: bytes
+    note: RunPath
     noted_ns: int
 
 
@@ -51,15 +53,17 @@ class SharedMemoryNames:
         job = (context.home and context.home.path, launch.incarnation.job, launch.spec.inputs)
         self._job = hashlib.blake2s(ascii(job).encode(), digest_size=8).hexdigest()
         self._fence, self._on_node = context.fence, context.fence.on_node
-        self._all = (context.run_dir if self._fence.is_up else account_directory(MEMORY_PATH)) / "names"
+        self._all = (context.data_dir if self._fence.is_up else account_directory(MEMORY_PATH)) / "names"
         self._all.mkdir(exist_ok=True)
         with self._turn():
             self._own = Path(tempfile.mkdtemp(prefix=f"{self._job}-", dir=self._all))
             self._lock = os.open(self._own, os.O_RDONLY)
             fcntl.flock(self._lock, fcntl.LOCK_EX)
-        (self._own / NOTES).mkdir()
-        (context.run_dir / NOTES).symlink_to(self._own / NOTES)
-        self._objects = NodeObjects(self._own, self._fence)
+        above_notes = context.run_dir if self._fence.is_up else RunPath(self._own)
+        (above_notes / NOTES).mkdir(exist_ok=True)
+        if not self._fence.is_up:
+            (context.run_dir / NOTES).symlink_to(self._own / NOTES)
+        self._objects = NodeObjects(above_notes, self._fence)
         self._restored: list[_Restored] = []
         self._has_begun = self._is_closed = False
 
@@ -91,11 +95,10 @@ class SharedMemoryNames:
                 if (lock := try_lock(directory)) is not None:
                     os.close(lock)
                     dead.add(directory)
-                for note, path in (
-                    NodeObjects(directory, self._fence).made() if (directory / _BEGUN).is_symlink() else ()
-                ):
+                objects = self._objects if directory == self._own else NodeObjects(RunPath(directory), self._fence)
+                for note, path in objects.made() if (directory / _BEGUN).is_symlink() else ():
                     with contextlib.suppress(FileNotFoundError):
-                        owner = _Owner(directory, lock is None, note, os.stat(note).st_mtime_ns)
+                        owner = _Owner(directory, lock is None, note, note.lstat().st_mtime_ns)
                         if path not in owners or owners[path].noted_ns < owner.noted_ns:
                             owners[path] = owner
         for directory in dead - {owner.directory for owner in owners.values()}:
@@ -148,12 +151,12 @@ class SharedMemoryNames:
                 if self._is_predecessor(owner) or (path in wanted and not owner.is_alive):
                     _remove(self._on_node(path), owner.note)
             for note, path in self._objects.made():  # those that exist by now are somebody else's
-                os.unlink(note)
+                note.unlink()
                 wanted.discard(path)
             for file in self._restored:
                 _name(file.draft, [self._on_node(path) for path in file.paths if path in wanted])
             for note, _ in self._objects.made():
-                os.utime(note)
+                note.touch()
             (self._own / _BEGUN).symlink_to(str(self._launch.incarnation.epoch))
         self._has_begun = True
 
@@ -170,10 +173,11 @@ class SharedMemoryNames:
         os.close(self._lock)
 
 
-def _remove(*paths: bytes) -> None:
-    for path in paths:
-        with contextlib.suppress(OSError):
-            os.unlink(path)
+def _remove(path: bytes, note: RunPath) -> None:
+    with contextlib.suppress(OSError):
+        os.unlink(path)
+    with contextlib.suppress(OSError):
+        note.unlink()
 
 
 def _name(draft: bytes, paths: Sequence[bytes]) -> None:

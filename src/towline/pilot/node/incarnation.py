@@ -31,6 +31,7 @@ from towline.pilot.node.stand_ins import Launcher
 from towline.pilot.node.steps import NodeSteps, Surroundings
 from towline.pilot.node.user_events import NodeEvents
 from towline.pilot.node.verdict import Ending, Loss, judge
+from towline.pilot.run_directory import RunPath
 from towline.pilot.software.bundles import unpack_bundle
 from towline.protocol import delivery, gang
 from towline.protocol.base import Digest, Refusal
@@ -89,7 +90,7 @@ class NodeIncarnation:
         self._claim = makers.claim_cores(self._spec.slots_of(launch.nodes[node].ranks), node_resources.slots)
         self._cleanup.callback(self.release_cores)
         self._cleanup.callback(node_resources.software.use(launch.spec.bundle))
-        run_dir = self._make_directory(node_resources.memory_dir)
+        run_dir = RunPath(self._make_directory(node_resources.memory_dir))
         line = node_resources.peer_connections.open(launch, node)
         self._cuts = NodeCuts(launch.incarnation, node_resources.store, self._open_cut, line.dial_next_node)
         self._cuts.on_error = node_resources.health.doubt

@@ -53,7 +53,7 @@ def _bytes_counted_once(pids: Sequence[int], context: NodeContext) -> int:
     """After fork, processes share pages. After vfork they share all their memory, and each shows it as its own."""
     total_bytes, towlines = (
         0,
-        tuple(os.fsencode(os.path.realpath(each)) for each in (context.run_dir, context.network_dir) if each),
+        tuple(os.fsencode(os.path.realpath(each)) for each in (context.run_dir.unchecked, context.network_dir) if each),
     )
     for pid in pids:
         with contextlib.suppress(OSError):  # it may exit at any moment

@@ -12,7 +12,6 @@ import socket
 import struct
 
 from towline.host.tasks import Tasks
-from towline.net.sockets import short_path
 from towline.pilot.contracts import NodeContext
 from towline.pilot.files import Workspace
 from towline.pilot.node.output import Output
@@ -30,7 +29,7 @@ class ModelMarks:
         self._files, self._steps, self._output, self._tasks = files, steps, output, tasks
         self._loop = asyncio.get_running_loop()
         self._listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
-        with short_path(context.run_dir / "mpi-start.sock") as path:
+        with (context.run_dir / "mpi-start.sock").address() as path:
             self._listener.bind(path)
         self._listener.listen(socket.SOMAXCONN)
         tasks.start(self._serve())

@@ -18,6 +18,7 @@ from towline.pilot.node.output import Output
 from towline.pilot.node.rank_processes import RankProcesses
 from towline.pilot.node.step_table import StepTable
 from towline.pilot.page import NodePage
+from towline.pilot.run_directory import RunPath
 from towline.protocol.base import Digest
 from towline.protocol.orders import Launch
 from towline.protocol.steps import Step
@@ -36,7 +37,7 @@ class PartMakers:
     claim_cores: Callable[[int, int], CoreClaim] = CoreClaim
     fence: Callable[[Home, Launch, int], NoFence] = fence_for
     network_directory: Callable[[str], NetworkDirectory | None] = NetworkDirectory
-    page: Callable[[Path, int], NodePage] = NodePage
+    page: Callable[[RunPath, int], NodePage] = NodePage
     output: Callable[[Path, Reader, Callable[[str], None]], Output] = Output
     files: Callable[[NodeContext], Workspace] = Workspace
     merge_files: Callable[[Sequence[Digest], Reader, Writer], Awaitable[Digest]] = merge

@@ -23,7 +23,6 @@ from towline.batch.slurm import signal_number
 from towline.batch.variables import known_id, user_of
 from towline.host.native import NATIVE_DIR
 from towline.host.tasks import Tasks
-from towline.net.sockets import short_path
 from towline.pilot.contracts import NodeContext
 from towline.pilot.fabric.other_mpis import NEEDED_VARIABLES
 from towline.pilot.image.limits import read_limits
@@ -80,7 +79,7 @@ class QueueDesk:
         """`first_variables` takes a pid. It gives those that its script began with, or None if it is a rank's."""
         self._submitter = submitter
         listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
-        with short_path(self._context.run_dir / "queue.sock") as path:
+        with (self._context.run_dir / "queue.sock").address() as path:
             listener.bind(path)
         listener.listen(socket.SOMAXCONN)
 

@@ -313,7 +313,8 @@ class RankProcesses:
         try:
             if self._gets_withheld_stdin(process):
                 self._withheld_stdin = self._withheld_stdin or WithheldStdin(self._context, self._why_withheld)
-                withheld = self._context.fence.open(bytes(self._withheld_stdin.path), os.O_RDONLY | job_input.MARK)
+                path = bytes(self._withheld_stdin.path.unchecked)
+                withheld = self._context.fence.open(path, os.O_RDONLY | job_input.MARK)
                 os.dup2(withheld, stdio.stdin, inheritable=False)
                 os.close(withheld)
             yield stdio

@@ -7,6 +7,7 @@ from pathlib import Path
 from towline.batch.shells import SCRIPT_FILE
 from towline.batch.variables import file_name, user_of
 from towline.host.native import NATIVE_DIR
+from towline.pilot.run_directory import RunPath
 from towline.protocol.base import JobId
 from towline.protocol.jobs import JobSpec
 from towline.protocol.queue_job import QueueJob
@@ -29,8 +30,8 @@ def starter_argv(spec: JobSpec, job: JobId, env: Mapping[str, str]) -> list[str]
     return [STARTER.name, queue.directory, umask, str(flags), *files, *command]
 
 
-def place_script(queue: QueueJob, bundle: Path | None, run_dir: Path) -> None:
+def place_script(queue: QueueJob, bundle: Path | None, run_dir: RunPath) -> None:
     """A job that an earlier release's client has submitted has no copy, and runs its script where that lies."""
     if text := (bundle / queue.copy.file).read_bytes() if queue.copy and bundle else queue.script:
+        (run_dir / SCRIPT_FILE).touch(0o755)  # a script may start its steps as `srun $0`
         (run_dir / SCRIPT_FILE).write_bytes(text)
-        (run_dir / SCRIPT_FILE).chmod(0o755)  # a script may start its steps as `srun $0`

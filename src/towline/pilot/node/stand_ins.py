@@ -17,7 +17,6 @@ from typing import NamedTuple, Protocol
 from towline.host.layouts import image as native
 from towline.host.layouts import packer
 from towline.host.tasks import Tasks, cancel_all
-from towline.net.sockets import short_path
 from towline.pilot.contracts import NodeContext
 from towline.pilot.image import limits
 from towline.pilot.node.withheld_stdin import is_withheld
@@ -111,7 +110,7 @@ class StandIns:
         self._tasks = Tasks(lambda error: context.break_off(f"a launcher could not be served: {error!r}"))
         self._loop = asyncio.get_running_loop()
         listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
-        with short_path(context.run_dir / "steps.sock") as path:
+        with (context.run_dir / "steps.sock").address() as path:
             listener.bind(path)
         listener.listen(socket.SOMAXCONN)
         self._tasks.start(self._accept(listener)).add_done_callback(lambda _: listener.close())

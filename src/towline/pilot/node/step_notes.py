@@ -1,21 +1,20 @@
 """The empty files by which a launched step's processes say what a wait status cannot (native/image/step_notes.c)."""
 
-from pathlib import Path
-
+from towline.pilot.run_directory import RunPath
 from towline.protocol.jobs import Mpi
 from towline.protocol.steps import Step
 
 
-def _has_note(run_dir: Path, step: Step, pattern: str) -> bool:
-    return bool(step.request) and any((run_dir / f"world-{step.first_id}").glob(pattern))
+def _has_note(run_dir: RunPath, step: Step, pattern: str) -> bool:
+    return bool(step.request) and any((run_dir / f"world-{step.first_id}").names(pattern))
 
 
-def has_killed(run_dir: Path, step: Step, pid: int | None) -> bool:
+def has_killed(run_dir: RunPath, step: Step, pid: int | None) -> bool:
     """Whether the step itself has sent SIGKILL to that rank or its group. None: it ended before its pid was known."""
     return _has_note(run_dir, step, f"killed-{pid or '*'}")
 
 
-def other_mpi_fault(run_dir: Path, step: Step, process: int, mpi: Mpi) -> str | None:
+def other_mpi_fault(run_dir: RunPath, step: Step, process: int, mpi: Mpi) -> str | None:
     """That fault is Towline's, so it fails the job. A script would mostly go on without its model."""
     if not _has_note(run_dir, step, f"other-mpi-{process}"):
         return None

@@ -13,13 +13,13 @@ from towline.pilot.contracts import NodeContext
 from towline.pilot.image.event_files import SYS_INOTIFY_ADD_WATCH, SYS_INOTIFY_INIT1
 from towline.pilot.process import procfs
 
-_IN_ACCESS = 1
+_IN_ACCESS, _IN_DONT_FOLLOW = 1, 0x2000000
 _NAME = "withheld-stdin"
 
 
 def is_withheld(context: NodeContext, stdin: os.stat_result | None) -> bool:
     with contextlib.suppress(FileNotFoundError):
-        return stdin is not None and os.path.samestat(stdin, (context.run_dir / _NAME).stat())
+        return stdin is not None and os.path.samestat(stdin, (context.run_dir / _NAME).lstat())
     return False
 
 
@@ -31,8 +31,8 @@ class WithheldStdin:
         self.path.write_bytes(b"\n")  # a read of no bytes makes no event
         self._context, self._cause = context, cause
         self._fd = procfs.system_call(SYS_INOTIFY_INIT1, os.O_CLOEXEC | os.O_NONBLOCK)
-        name = ctypes.create_string_buffer(bytes(self.path))
-        procfs.system_call(SYS_INOTIFY_ADD_WATCH, self._fd, ctypes.addressof(name), _IN_ACCESS)
+        name = ctypes.create_string_buffer(bytes(self.path.unchecked))
+        procfs.system_call(SYS_INOTIFY_ADD_WATCH, self._fd, ctypes.addressof(name), _IN_ACCESS | _IN_DONT_FOLLOW)
         asyncio.get_running_loop().add_reader(self._fd, self._fail)
 
     def _fail(self) -> None:

@@ -11,11 +11,11 @@ import os
 import stat
 import time
 from collections.abc import Container, Iterator
-from pathlib import Path
 
 from towline.pilot.contracts import WillStay
 from towline.pilot.fence import NoFence
 from towline.pilot.process import procfs
+from towline.pilot.run_directory import RunPath
 
 SHARED_MEMORY_DIR = b"/dev/shm"
 NOTES = "objects"
@@ -30,15 +30,15 @@ def is_shared_memory(path: bytes) -> bool:
 
 
 class NodeObjects:
-    def __init__(self, run_dir: Path, fence: NoFence) -> None:
-        self._directory, self._fence = bytes(run_dir / NOTES), fence
+    def __init__(self, run_dir: RunPath, fence: NoFence) -> None:
+        """With no fence the notes lie behind a link, where other jobs' proxies see them."""
+        self._directory, self._fence = run_dir / NOTES if fence.is_up else RunPath(run_dir.unchecked / NOTES), fence
 
-    def _notes(self) -> Iterator[tuple[bytes, bytes, bytes]]:
+    def _notes(self) -> Iterator[tuple[RunPath, bytes, bytes]]:
         """For each note: its path, the kind of object, and the object's name."""
-        with contextlib.suppress(FileNotFoundError):
-            for note in os.listdir(self._directory):
-                kind, _, name = note.partition(b"-")
-                yield os.path.join(self._directory, note), kind, name
+        for note in self._directory.names():
+            kind, _, name = os.fsencode(note).partition(b"-")
+            yield self._directory / note, kind, name
 
     def check(self) -> dict[int, list[bytes]]:
         """Refuses the cut if the job has an object that cannot move. Returns each rank's files in /dev/shm."""
@@ -57,7 +57,7 @@ class NodeObjects:
             if kind.isdigit() and self._is_file(path := os.path.join(SHARED_MEMORY_DIR, name)):
                 made.setdefault(ctypes.c_int(int(kind)).value, []).append(path)
             else:
-                os.unlink(note)
+                note.unlink()
         return made
 
     def note_used_by(self, pids: Container[int]) -> None:
@@ -65,9 +65,9 @@ class NodeObjects:
         for kind in _SYSTEM_V:
             for row in (row for row in self._system_v_rows(kind) if int(row[b"cuid"]) == os.getuid()):
                 if self._fence.is_up or _was_used_by(kind, row, pids):  # behind a fence all are the job's
-                    Path(os.fsdecode(b"%s/%s-%s" % (self._directory, kind, row[b"id"]))).touch()
+                    (self._directory / os.fsdecode(b"%s-%s" % (kind, row[b"id"]))).touch()
 
-    def made(self) -> list[tuple[bytes, bytes]]:
+    def made(self) -> list[tuple[RunPath, bytes]]:
         """For each file in /dev/shm that a rank has made, and that exists: its note and its path."""
         files = ((note, kind, os.path.join(SHARED_MEMORY_DIR, name)) for note, kind, name in self._notes())
         return [
@@ -76,18 +76,18 @@ class NodeObjects:
 
     def note_made(self, rank: int, path: bytes) -> None:
         """For a file in /dev/shm, which then moves with the rank."""
-        os.makedirs(self._directory, exist_ok=True)
-        Path(os.fsdecode(self._note_of(rank, path))).touch()
+        self._directory.unchecked.mkdir(exist_ok=True)  # its parent is the run directory itself
+        self._note_of(rank, path).touch()
 
     def forget(self, rank: int, path: bytes) -> None:
-        Path(os.fsdecode(self._note_of(rank, path))).unlink(missing_ok=True)
+        self._note_of(rank, path).unlink(missing_ok=True)
 
     def maker_of(self, path: bytes) -> int | None:
         kinds = (kind for _, kind, name in self._notes() if kind.isdigit() and name == os.path.basename(path))
         return next((ctypes.c_int(int(kind)).value for kind in kinds), None)
 
-    def _note_of(self, rank: int, path: bytes) -> bytes:
-        return b"%s/%d-%s" % (self._directory, rank & 0xFFFF_FFFF, os.path.basename(path))
+    def _note_of(self, rank: int, path: bytes) -> RunPath:
+        return self._directory / os.fsdecode(b"%d-%s" % (rank & 0xFFFF_FFFF, os.path.basename(path)))
 
     def _is_file(self, path: bytes) -> bool:
         """A link is not followed: the proxy would save whatever it leads to."""

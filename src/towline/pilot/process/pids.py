@@ -15,6 +15,7 @@ from towline.host.layouts import image as native
 from towline.host.layouts import packer
 from towline.pilot.process import procfs
 from towline.pilot.process.layout import RUN_DIR_FD
+from towline.pilot.run_directory import RunPath
 
 MAX_PROCESSES = 1023  # of one rank; the rank parent takes one more entry
 _RANK_VARIABLE = re.compile(rb"(?:^|\0)TOWLINE_RANK=(-?\d+)\0")
@@ -50,7 +51,7 @@ class Window(NamedTuple):
             next_host_pid, host_limit, _SHORT_IDS[(node - 1) * share + skipped], min(share - skipped, host_limit)
         )
 
-    def publish(self, run_dir: Path) -> None:
+    def publish(self, run_dir: RunPath) -> None:
         if not (path := run_dir / _WINDOW_FILE).exists():  # or else processes may be reading it
             path.write_bytes(_WINDOW.pack(*self))
 
@@ -102,24 +103,24 @@ class PidTable:
         """Raises OSError if it has gone, or if its rank has the host's ids."""
         if (rank := rank_of(pid)) is None:
             return cls()
-        run_dir = Path(f"/proc/{pid}/fd/{RUN_DIR_FD}")
+        run_dir = RunPath(Path(f"/proc/{pid}/fd/{RUN_DIR_FD}"))
         (generation, _), *pairs = _PAIR.iter_unpack(_path(run_dir, rank).read_bytes())
         table = cls(generation, restored={host_id: program_id for program_id, host_id in pairs})
         if not pairs and (run_dir / _WINDOW_FILE).exists():
             table.window = Window(*_WINDOW.unpack((run_dir / _WINDOW_FILE).read_bytes()))
         return table
 
-    def publish(self, run_dir: Path, rank: int) -> None:
+    def publish(self, run_dir: RunPath, rank: int) -> None:
         pairs = (_PAIR.pack(program_pid, host_pid) for host_pid, program_pid in self.restored.items())
         _path(run_dir, rank).write_bytes(_PAIR.pack(self.generation, len(self.restored)) + b"".join(pairs))
 
-    def add_threads(self, run_dir: Path, rank: int) -> None:
+    def add_threads(self, run_dir: RunPath, rank: int) -> None:
         """Each restored thread but a process's first has appended its ids to the file."""
         _, *pairs = _PAIR.iter_unpack(_path(run_dir, rank).read_bytes())
         self.restored = {host_id: program_id for program_id, host_id in pairs}
 
     @staticmethod
-    def withdraw(run_dir: Path, rank: int) -> None:
+    def withdraw(run_dir: RunPath, rank: int) -> None:
         _path(run_dir, rank).unlink(missing_ok=True)
 
 
@@ -128,5 +129,5 @@ def rank_of(pid: int) -> int | None:
     return int(found[1]) if found else None
 
 
-def _path(run_dir: Path, rank: int) -> Path:
+def _path(run_dir: RunPath, rank: int) -> RunPath:
     return run_dir / f"pids-{rank & 0xFFFF_FFFF:08x}"

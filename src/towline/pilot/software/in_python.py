@@ -12,9 +12,9 @@ Under Open MPI it also writes each line at once, as it would to the terminal tha
 import os
 import stat
 from collections.abc import Iterable
-from pathlib import Path
 
 from towline.pilot.contracts import STDOUT_MODE
+from towline.pilot.run_directory import RunPath
 from towline.protocol.software import RUN_PATH
 
 WITHHELD = "withheld"  # a link, whose text has the secrets' names, each between two equals signs
@@ -63,9 +63,9 @@ if "TOWLINE_OPEN_MPI" in os.environ and os.environ.get("TOWLINE_ALONE") != "1" a
 """
 
 
-def prepare_pythons(run_dir: Path, partial: Iterable[str]) -> None:
+def prepare_pythons(run_dir: RunPath, partial: Iterable[str]) -> None:
     """`partial` are the folders of which only modules or libraries went with the job."""
     for folder in partial:
         (run_dir / _PARTIAL).mkdir(exist_ok=True)
         (run_dir / _PARTIAL / os.fsencode(folder).hex()[-_MARK_CHARS:]).touch()
-    os.symlink(f"exec({_CODE!r}, dict())", run_dir / _CODE_LINK)
+    (run_dir / _CODE_LINK).symlink_to(f"exec({_CODE!r}, dict())")

@@ -9,9 +9,9 @@ import contextlib
 import os
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
-from pathlib import Path
 
 from towline.host.elf_stub import stub_library
+from towline.pilot.run_directory import RunPath
 from towline.pilot.software.libraries import Library
 from towline.protocol.software import RUN_PATH, name_hash
 
@@ -20,7 +20,7 @@ _STUB = "towline-stub.so"  # native/image/dlopen.c knows it by this name
 
 
 class Links:
-    def __init__(self, run_dir: Path) -> None:
+    def __init__(self, run_dir: RunPath) -> None:
         self._run_dir = run_dir
         self._meanings: dict[str, dict[str, str]] = defaultdict(dict)  # by folder: each name's file
         (run_dir / SHARED_LINKS).mkdir()
@@ -31,7 +31,7 @@ class Links:
         return [each for each in libraries if meanings.get(each.name, each.found.real) != each.found.real]
 
     def has_link(self, folder: str, name: str) -> bool:
-        return os.path.islink(self._run_dir / folder / name)
+        return os.path.islink(self._run_dir.unchecked / folder / name)
 
     def share(self, folder: str, chosen: Iterable[Library], linked: Iterable[Library]) -> None:
         """The names of `chosen` get their meaning even without a link, or a later link would come before them."""
@@ -62,7 +62,7 @@ class Links:
         """Where a process's path leads, if it is one of these links. Otherwise the path itself."""
         if path.startswith(f"{RUN_PATH}/{SHARED_LINKS}"):
             with contextlib.suppress(OSError):
-                return os.readlink(self._run_dir / path.removeprefix(f"{RUN_PATH}/"))
+                return (self._run_dir / path.removeprefix(f"{RUN_PATH}/")).readlink()
         return path
 
     def _link(self, folder: str, libraries: Iterable[Library]) -> None:
@@ -70,11 +70,11 @@ class Links:
         (self._run_dir / folder).mkdir(exist_ok=True)
         for library in libraries:
             with contextlib.suppress(FileExistsError):
-                os.symlink(library.file, f"{self._run_dir}/{folder}/{library.name}")
+                (self._run_dir / folder / library.name).symlink_to(library.file)
 
     def _write(self, folder: str, name: str, content: bytes) -> str:
-        with contextlib.suppress(FileExistsError), open(self._run_dir / folder / name, "xb") as file:
-            file.write(content)
+        with contextlib.suppress(FileExistsError):
+            (self._run_dir / folder / name).write_bytes(content, os.O_EXCL)
         return f"{RUN_PATH}/{folder}/{name}"
 
 

@@ -29,7 +29,7 @@ from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
 
 from towline.host.tasks import Tasks, for_each
-from towline.net.sockets import answer_datagram, short_path
+from towline.net.sockets import answer_datagram
 from towline.pilot.contracts import NodeContext
 from towline.pilot.process.pids import rank_of
 from towline.pilot.software.bundles import BundleFiles, read_settings, read_software, read_submitter
@@ -105,7 +105,7 @@ class JobSoftware:
                 software if isinstance(software, Software) else Software(version=SOFTWARE_VERSION), roots, job, stable
             )
         if self._starter or self._first:
-            with short_path(run_dir / _SOCKET_NAME) as address:
+            with (run_dir / _SOCKET_NAME).address() as address:
                 self._socket.bind(address)
             self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_PASSCRED, 1)
             asyncio.get_running_loop().add_reader(self._socket.fileno(), self._receive)
@@ -120,7 +120,7 @@ class JobSoftware:
         site = nodes[context.node].endpoint.site if nodes else "this site"
         left_behind = LeftBehind(bundle, site, env, has_own_system=bool(software.loaders))
         named = filter(None, context.launch.spec.env.get(WRITABLE_VARIABLE, "").split(":"))
-        towlines = list(map(str, (context.run_dir, context.data_dir, context.cache_dir)))
+        towlines = list(map(str, (context.run_dir.unchecked, context.data_dir, context.cache_dir)))
         self._view = View(
             software,
             self._files,
@@ -134,7 +134,7 @@ class JobSoftware:
         )
         self._sites_files = SitesFiles(self._view, job, context.launch)
         self._starter = Starter(software, self._view, self._sites_files, bundle, context.run_dir, context.launch)
-        self.library_dirs = [context.run_dir / SHARED_LINKS]
+        self.library_dirs = [context.run_dir.unchecked / SHARED_LINKS]
         (context.run_dir / _ANSWERS).mkdir()
         job.show_as_submitted(bundle, self._files.entries)
         job.follow_raw_calls(self._find_for_raw_call, [bytes(bundle / loader) for loader in software.loaders.values()])
@@ -268,7 +268,7 @@ class JobSoftware:
                 if start.is_lasting and self._may_keep("exec"):
                     draft = self._context.run_dir / _ANSWERS / "draft"
                     draft.write_bytes(os.fsencode(_words_of(start) + "\0"))
-                    draft.rename(draft.with_name(key))
+                    draft.rename(self._context.run_dir / _ANSWERS / key)
                 return _words_of(start)
             case [real, name, argv0, library_path] if self._first:
                 return _words_of(self._first.start(real, name, argv0, library_path))
@@ -324,7 +324,7 @@ class JobSoftware:
     def _keep_answer(self, key: str, answer: str) -> None:
         if self._may_keep("path"):
             with contextlib.suppress(OSError):  # another process asked too, or the answer is too long for a link
-                os.symlink(answer, f"{self._context.run_dir}/{_ANSWERS}/{key}")
+                (self._context.run_dir / _ANSWERS / key).symlink_to(answer)
 
     def _may_keep(self, kind: str) -> bool:
         self._kept[kind] += 1

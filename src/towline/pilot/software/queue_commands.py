@@ -4,6 +4,7 @@ import os
 from pathlib import Path
 
 from towline.host.elf import is_elf
+from towline.pilot.run_directory import RunPath
 from towline.pilot.software.left_behind import CannotShow
 from towline.pilot.software.plain_commands import without_mpi
 from towline.pilot.software.starting import Start
@@ -15,7 +16,7 @@ STAND_IN = "towline-launcher"  # among Towline's native files
 _QUEUES_STAND_IN = "towline-queue-command"
 
 
-def offer_on_path(run_dir: Path) -> None:
+def offer_on_path(run_dir: RunPath) -> None:
     """A site need not have any of them."""
     (run_dir / STAND_INS).mkdir()
     for name in (*LAUNCHERS, *ANSWERED, *REFUSED):

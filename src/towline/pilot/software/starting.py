@@ -19,6 +19,7 @@ from towline.host.cpu import cpu_flags
 from towline.host.elf import ELF_MAGIC, SYSTEM_LIBRARY_DIRS, Loaded, is_elf, read_linkage, tuned_levels
 from towline.host.mpich import LIBMPI, MPICH_NAMES, own_libraries
 from towline.pilot.files.tracing.unobserved import interpreter_of
+from towline.pilot.run_directory import RunPath
 from towline.pilot.software.lasting import LastingAnswers
 from towline.pilot.software.left_behind import Misled
 from towline.pilot.software.libraries import NO_FILE, Library, Search, sites_library
@@ -105,7 +106,7 @@ def _those_that_mislead(users: dict[Loaded, str], search: Search) -> list[str]:
 
 class Starter:
     def __init__(
-        self, software: Software, view: View, sites_files: SitesFiles, bundle: Path, run_dir: Path, launch: Launch
+        self, software: Software, view: View, sites_files: SitesFiles, bundle: Path, run_dir: RunPath, launch: Launch
     ) -> None:
         self._is_batch = launch.spec.batch
         self._uses_mpich = not launch.spec.mpi.startswith("openmpi")

@@ -7,8 +7,8 @@ a queue, or it would look for that queue's launcher.
 import os
 import re
 from collections.abc import Collection
-from pathlib import Path
 
+from towline.pilot.run_directory import RunPath
 from towline.pilot.software.in_python import WITHHELD
 from towline.pilot.software.left_behind import CannotShow
 from towline.protocol.jobs import JobSpec
@@ -26,14 +26,15 @@ _PART_OF_AN_MPI = re.compile(
 
 
 class WatchedVariables:
-    def __init__(self, spec: JobSpec, submitter: Submitter, run_dir: Path) -> None:
+    def __init__(self, spec: JobSpec, submitter: Submitter, run_dir: RunPath) -> None:
         names = (name for name in map(os.fsdecode, submitter.withheld) if name not in spec.env)
         self._withheld: Collection[str] = [name for name in names if not name.startswith(_PROBED_BY_LIBRARIES)]
         has_queue = spec.batch or submitter.queue_signs or submitter.node_variables
         if has_queue:
-            (run_dir / NODE_FILE).write_text("".join(f"{node.name}\n" * len(node.slots) for node in nodes_of(spec)))
+            lines = (f"{node.name}\n" * len(node.slots) for node in nodes_of(spec))
+            (run_dir / NODE_FILE).write_bytes("".join(lines).encode())
         if watched := [*(HIDDEN_FROM_MPI if has_queue else ()), *self._withheld]:
-            os.symlink(os.fsencode("=".join(["", *watched, ""]))[:_LINK_BYTES], run_dir / WITHHELD)
+            (run_dir / WITHHELD).symlink_to(os.fsencode("=".join(["", *watched, ""]))[:_LINK_BYTES])
 
     def is_hidden(self, name: str, library: str = "", is_set: str = "") -> bool:
         """Raises CannotShow. An earlier release's process gives only the name, of a variable that is unset."""

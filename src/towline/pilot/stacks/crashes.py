@@ -7,7 +7,6 @@ import struct
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from towline.net.sockets import short_path
 from towline.pilot.contracts import NodeContext
 from towline.pilot.process import procfs
 from towline.pilot.process.pids import rank_of
@@ -32,7 +31,7 @@ class Crashes:
         self._fence, self._on_crash = context.fence, on_crash
         self._latest: dict[int, asyncio.Future[Crash | None]] = {}
         self._listener = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
-        with short_path(context.run_dir / _SOCKET_NAME) as address:
+        with (context.run_dir / _SOCKET_NAME).address() as address:
             self._listener.bind(address)
         self._listener.listen(socket.SOMAXCONN)
 

@@ -7,12 +7,12 @@ import mmap
 import os
 import secrets
 import struct
-from pathlib import Path
 
 from towline.host.layouts import fabric as native
 from towline.host.layouts import packer
 from towline.pilot.fabric.network.port import NAME_BYTES
 from towline.pilot.fabric.router.node_file import Mailbox
+from towline.pilot.run_directory import RunPath
 from towline.protocol.base import Record
 
 PACKET = packer(native.Packet, "secret sent received epoch sender length kind heard")
@@ -38,10 +38,10 @@ class Contact(Record):
 
 
 class RankFile:
-    def __init__(self, run_dir: Path, rank: int, mailbox: Mailbox, command: bytes) -> None:
+    def __init__(self, run_dir: RunPath, rank: int, mailbox: Mailbox, command: bytes) -> None:
         self.mailbox = mailbox
         self._path, self.drained = run_dir / f"network.{rank}", run_dir / f"drained.{rank}"
-        with open(os.open(self._path, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600), "r+b") as file:
+        with open(self._path.open(os.O_RDWR | os.O_CREAT | os.O_EXCL), "r+b") as file:
             file.write(bytes(native.NetworkFile(secret=secrets.randbits(64))) + command)
             file.flush()
             self.shared = native.NetworkFile.from_buffer(mmap.mmap(file.fileno(), 0))
@@ -68,7 +68,7 @@ class RankFile:
 
     def holder(self) -> int | None:
         """The process that has the port. None before it begins to open that, and after its end."""
-        fd = os.open(self._path, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)
+        fd = self._path.open(os.O_RDONLY)
         try:
             kind, *_ = _LOCK.unpack(fcntl.fcntl(fd, fcntl.F_GETLK, _LOCK.pack(fcntl.F_RDLCK, 0, 0, 0, 0)))
         finally:
@@ -78,10 +78,9 @@ class RankFile:
     def make_drained(self) -> None:
         """The rank only fills it, since growing a file beyond its `ulimit -f` would kill it."""
         self.drained.unlink(missing_ok=True)
-        with open(os.open(self.drained, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
+        with open(self.drained.open(os.O_WRONLY | os.O_CREAT | os.O_EXCL), "wb") as file:
             if self.shared.unread_bytes:
                 os.posix_fallocate(file.fileno(), 0, self.shared.unread_bytes)
 
     def read_drained(self) -> bytes:
-        with open(os.open(self.drained, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK), "rb") as file:
-            return file.read()
+        return self.drained.read_bytes()

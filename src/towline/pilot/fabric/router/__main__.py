@@ -21,6 +21,7 @@ from towline.pilot.fabric.router.congestion import Congestion
 from towline.pilot.fabric.router.inbound import Inbound
 from towline.pilot.fabric.router.outbound import Outbound, TrunkedOutbound
 from towline.pilot.fabric.router.switch import Switch
+from towline.pilot.run_directory import RunPath
 
 _SWITCH_BUFFER_BYTES = 1 << 20
 
@@ -52,7 +53,7 @@ def main() -> None:
     # A queue signals every process of a pilot, and the last checkpoint still needs the router.
     for number in (signal.SIGHUP, signal.SIGINT, signal.SIGQUIT, signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2):
         signal.signal(number, signal.SIG_IGN)
-    routes = msgspec.msgpack.decode(Path(control.ROUTES).read_bytes(), type=control.Routes)
+    routes = msgspec.msgpack.decode((RunPath(Path()) / control.ROUTES).read_bytes(), type=control.Routes)
     controls = [int(fd) for fd in sys.argv[1:]]
     fds = [[fd] for fd in controls[: 2 * routes.planes]]  # by process
     if of_switch := controls[len(fds) :]:

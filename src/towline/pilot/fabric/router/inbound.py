@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import os
 from collections import deque
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -13,6 +14,7 @@ from towline.pilot.fabric.router.loop import Loop
 from towline.pilot.fabric.router.node_file import NodeFile, memory_fence, pack_record
 from towline.pilot.fabric.router.packets import records_in
 from towline.pilot.fabric.router.wire import Wire
+from towline.pilot.run_directory import RunPath
 from towline.protocol.spawned import root_rank_of
 
 
@@ -87,7 +89,7 @@ class Inbound:
         self._proxy, self._plane, self._loop = proxy, plane, Loop()
         self._doorbell = self._loop.make_doorbell(f"bell.inbound.{plane}")
         self._loop.watch(proxy.sock, lambda _: self._obey(*proxy.receive()))
-        file = NodeFile(Path())
+        file = NodeFile(RunPath(Path()))
         self._mailboxes = file.mailboxes
         self._deliveries = Deliveries(file, routes.node_of, plane)
         # An acknowledgement that left for another site at once would hold up the ranks' reply.
@@ -113,7 +115,8 @@ class Inbound:
             return self._lanes.add(order, fds[0])
         self._deliveries.follow_spawned()
         for rank in self._mailboxes:
-            with open(f"held.{self._plane}.{rank}", "wb") as file:
+            path = RunPath(Path()) / f"held.{self._plane}.{rank}"
+            with open(path.open(os.O_WRONLY | os.O_CREAT | os.O_TRUNC), "wb") as file:
                 file.writelines(pack_record(*record) for record in self._deliveries.unread(rank))
         self._proxy.send(control.Done(ticket=order.ticket))
 

@@ -13,7 +13,6 @@ import secrets
 import struct
 import threading
 from collections.abc import Iterator, Sequence
-from pathlib import Path
 
 from towline.host.layouts import fabric as native
 from towline.host.layouts import packer
@@ -21,6 +20,7 @@ from towline.host.layouts.fabric import MAX_PLANES as MAX_PLANES
 from towline.host.layouts.fabric import RINGS as RINGS
 from towline.host.layouts.fabric import Limits as Limits
 from towline.host.layouts.fabric import Phase as Phase
+from towline.pilot.run_directory import RunPath
 from towline.protocol.spawned import is_spawned
 
 NAME = "fabric.node"
@@ -108,7 +108,7 @@ class Ring:
 
 class Mailbox:
     def __init__(
-        self, path: Path, mapped: memoryview, offset: int, ranks: int, rings_at: int, ring_bytes: int, salt: int
+        self, path: RunPath, mapped: memoryview, offset: int, ranks: int, rings_at: int, ring_bytes: int, salt: int
     ) -> None:
         """It lies at `offset` in that file."""
         self._path, self._offset, memory = path, offset, mapped[offset:]
@@ -202,11 +202,11 @@ class Mailbox:
         return found
 
 
-def _written_spans(path: Path, start: int, end: int) -> list[tuple[int, int]]:
+def _written_spans(path: RunPath, start: int, end: int) -> list[tuple[int, int]]:
     """The parts of that range of a sparse file which may hold anything but zeros."""
     spans = []
     try:
-        with open(path, "rb", buffering=0) as file:
+        with open(path.open(os.O_RDONLY), "rb", buffering=0) as file:
             while start < end and (first := file.seek(start, os.SEEK_DATA)) < end:
                 start = min(end, _round_up(first + 1, mmap.PAGESIZE))  # SEEK_HOLE would walk on through the rings
                 spans.append((first, start))
@@ -216,15 +216,15 @@ def _written_spans(path: Path, start: int, end: int) -> list[tuple[int, int]]:
     return spans
 
 
-def _map(path: Path) -> memoryview:
-    with open(path, "r+b") as file:
+def _map(path: RunPath) -> memoryview:
+    with open(path.open(os.O_RDWR), "r+b") as file:
         return memoryview(mmap.mmap(file.fileno(), 0))
 
 
 class NodeFile:
     """Only the proxy adds and removes spawned processes. Others see that in `mailboxes` after a `refresh`."""
 
-    def __init__(self, run_dir: Path) -> None:
+    def __init__(self, run_dir: RunPath) -> None:
         memory = _map(path := run_dir / NAME)
         node = native.Node.from_buffer_copy(memory)
         salt, ranks, ring_bytes, rings_at = node.salt, node.ranks, node.ring_bytes, node.rings_at
@@ -242,8 +242,8 @@ class NodeFile:
 
     def add_spawned(self, spawned_id: int) -> None:
         unfinished = self._run_dir / "new-mailbox"
-        unfinished.touch(0o600)
-        os.truncate(unfinished, self._mailbox_bytes)
+        with open(unfinished.open(os.O_WRONLY | os.O_CREAT), "wb") as file:
+            file.truncate(self._mailbox_bytes)
         path = self._run_dir / f"{_SPAWNED_PREFIX}{spawned_id}"
         self.mailboxes[spawned_id] = Mailbox(path, _map(unfinished), 0, *self._shape)
         unfinished.rename(path)
@@ -259,9 +259,8 @@ class NodeFile:
         if (changed := self._words[_SPAWNED_CHANGED]) == self._spawned_seen:
             return False
         self._spawned_seen = changed
-        paths = {
-            int(path.name.removeprefix(_SPAWNED_PREFIX)): path for path in self._run_dir.glob(f"{_SPAWNED_PREFIX}*")
-        }
+        names = self._run_dir.names(f"{_SPAWNED_PREFIX}*")
+        paths = {int(name.removeprefix(_SPAWNED_PREFIX)): self._run_dir / name for name in names}
         for spawned_id in [each for each in self.mailboxes if is_spawned(each) and each not in paths]:
             del self.mailboxes[spawned_id]
         for spawned_id in paths.keys() - self.mailboxes.keys():
@@ -275,7 +274,7 @@ class NodeFile:
     @classmethod
     def create(
         cls,
-        run_dir: Path,
+        run_dir: RunPath,
         epoch: int,
         ranks: int,
         local: Sequence[int],
@@ -295,7 +294,7 @@ class NodeFile:
         node.own_cores, node.spin_ns, node.planes, node.limits = own_cores, int(spin_s * 1e9), planes, limits
         index_of = {rank: index for index, rank in enumerate(local)}
         table = struct.pack(f"<{ranks}q", *(index_of.get(rank, -1) for rank in range(ranks)))
-        with open(os.open(run_dir / NAME, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
+        with open((run_dir / NAME).open(os.O_WRONLY | os.O_CREAT | os.O_EXCL), "wb") as file:
             file.write(bytes(node)[: 8 * _MAILBOX_OF] + table)  # the table begins within the padding at its end
             file.truncate(first_at + len(local) * mailbox_bytes)
         return cls(run_dir)

@@ -16,6 +16,7 @@ from towline.pilot.fabric.router.packets import ADDRESS, NUMBER, SEND_AT_BYTES
 from towline.pilot.fabric.router.trunk_lanes import TrunkLanes
 from towline.pilot.fabric.router.warm_ups import WarmUps
 from towline.pilot.fabric.router.wire import Wire
+from towline.pilot.run_directory import RunPath
 from towline.protocol.spawned import root_rank_of
 
 _Proxy = control.Control[control.ToOutbound]
@@ -29,7 +30,7 @@ class Outbound:
         self._loop.make_doorbell(f"bell.outbound.{plane}")
         self._loop.watch(proxy.sock, lambda _: self._obey(*proxy.receive()))
         self._node_of, self._far = routes.node_of, routes.far()
-        self._file = NodeFile(Path())
+        self._file = NodeFile(RunPath(Path()))
         self._known_rings: list[tuple[int, Ring]] = []
         self._lanes = LanesOut(self._loop, proxy.send, routes, congestion)
         self._senders = self._lanes.senders

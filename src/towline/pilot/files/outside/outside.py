@@ -30,7 +30,7 @@ def program_names(thread: int) -> set[bytes]:
 class Outside:
     def __init__(self, context: NodeContext, root: Path, exchange: Exchange) -> None:
         self._fail, self._note, self._root = context.fail, context.note, bytes(root) + b"/"
-        writable = [str(context.run_dir), *context.launch.spec.env.get(WRITABLE_VARIABLE, "").split(":")]
+        writable = [str(context.run_dir.top), *context.launch.spec.env.get(WRITABLE_VARIABLE, "").split(":")]
         self._writable = tuple(os.fsencode(os.path.realpath(path)).rstrip(b"/") + b"/" for path in writable if path)
         as_given = (os.fsencode(os.path.normpath(path)).rstrip(b"/") + b"/" for path in writable if path)
         self._named_as_given = (*self._writable, *as_given)  # the submitter's links may differ from this node's

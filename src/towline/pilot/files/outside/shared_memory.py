@@ -67,7 +67,7 @@ class SharedMemory:
         self._fail, self._exchange, self._is_named = context.fail, exchange, is_named
         self._on_node, self._objects = context.fence.on_node, NodeObjects(context.run_dir, context.fence)
         self.is_strict = context.launch.level >= Since.OWNED_SHM_NAMES
-        self._elsewhere = bytes(context.run_dir / _ELSEWHERE)
+        self._elsewhere = context.run_dir / _ELSEWHERE
         self._makers: dict[bytes, _Maker] = {}  # of the latest names. The notes of `NodeObjects` have all
         self.abandoned: set[bytes] = set()  # each cut saves them
         self._questions = itertools.count()
@@ -152,12 +152,11 @@ class SharedMemory:
         async with self._listing:
             found = await self._ask_others(SHARED_MEMORY_DIR) | dict.fromkeys(self.abandoned, 0)
             sizes = {os.path.basename(path): found[path] for path in found if not os.path.lexists(self._on_node(path))}
-            os.makedirs(self._elsewhere, exist_ok=True)
-            for name in set(os.listdir(self._elsewhere)) - sizes.keys():
-                with contextlib.suppress(FileNotFoundError):
-                    os.unlink(os.path.join(self._elsewhere, name))
+            self._elsewhere.mkdir(exist_ok=True)
+            for stale in set(self._elsewhere.names()).difference(map(os.fsdecode, sizes)):
+                (self._elsewhere / stale).unlink(missing_ok=True)
             for name, size_bytes in sizes.items():
-                with open(os.path.join(self._elsewhere, name), "ab") as file:
+                with open((self._elsewhere / os.fsdecode(name)).open(os.O_WRONLY | os.O_CREAT), "wb") as file:
                     file.truncate(size_bytes)
 
     async def on_listed_unseen(self, rank: int | None) -> None:

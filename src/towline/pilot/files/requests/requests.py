@@ -12,7 +12,6 @@ import os
 import socket
 import struct
 from collections.abc import Awaitable, Callable, Mapping
-from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
@@ -28,6 +27,7 @@ from towline.pilot.files.errors import readable
 from towline.pilot.files.outside.outside import program_names
 from towline.pilot.files.replica.replica import Replica
 from towline.pilot.files.tracing.guard import Guard
+from towline.pilot.run_directory import RunPath
 
 log = logging.getLogger(__name__)
 
@@ -80,12 +80,9 @@ class Requests:
         self._under_way: dict[bytes, asyncio.Task[int]] = {}  # at most one for each thread of the job
         self._waiting: dict[bytes, tuple[bytes, asyncio.TimerHandle]] = {}
 
-    def listen(self, path: Path) -> None:
-        directory = os.open(path.parent, os.O_PATH)  # the path may be too long for a socket's address
-        try:
-            self._socket.bind(f"/proc/self/fd/{directory}/{path.name}")
-        finally:
-            os.close(directory)
+    def listen(self, path: RunPath) -> None:
+        with path.address() as address:
+            self._socket.bind(address)
         asyncio.get_running_loop().add_reader(self._socket.fileno(), self._receive)
 
     def close(self) -> None:

@@ -12,6 +12,7 @@ from pathlib import Path
 
 from towline.pilot.process import layout, owner
 from towline.pilot.process.pids import rank_of
+from towline.pilot.run_directory import RunPath
 
 _USER, _GROUP = 0, 1
 _RESULTS = {102: _USER, 107: _USER, 104: _GROUP, 108: _GROUP}  # getuid, geteuid, getgid and getegid
@@ -33,16 +34,16 @@ _ACCOUNT_FILES = {b"/etc/passwd": {2: _USER, 3: _GROUP}, b"/etc/group": {2: _GRO
 
 
 class TracedOwner:
-    def __init__(self, run_dir: Path, rank: int, pairs: Sequence[tuple[int, int]]) -> None:
-        self._run_dir, self._rank, self._pairs = run_dir, rank, pairs
+    def __init__(self, rank: int, pairs: Sequence[tuple[int, int]]) -> None:
+        self._rank, self._pairs = rank, pairs
 
     @classmethod
     def of(cls, thread: int) -> "TracedOwner | None":
         """None if the rank is in the account that it started in."""
         with contextlib.suppress(OSError):
             if (rank := rank_of(thread)) is not None:
-                run_dir = Path(f"/proc/{thread}/fd/{layout.RUN_DIR_FD}").resolve()
-                return cls(run_dir, rank, owner.swapped(run_dir, rank))
+                run_dir = RunPath(Path(f"/proc/{thread}/fd/{layout.RUN_DIR_FD}"))
+                return cls(rank, owner.swapped(run_dir, rank))
         return None
 
     def _other(self, given: int, kind: int) -> int:
@@ -69,17 +70,17 @@ class TracedOwner:
                     os.pwrite(memory.fileno(), struct.pack("I", self._other(stored, kind)), address)
         return result
 
-    def account_file(self, path: bytes) -> bytes | None:
+    def account_file(self, path: bytes, run_dir: RunPath) -> bytes | None:
         """A copy with the ids changed, if the path is that of the list of users or of groups."""
         if not (kinds := _ACCOUNT_FILES.get(path)):
             return None
-        copy = self._run_dir / f"{os.fsdecode(os.path.basename(path))}-{self._rank}"
+        copy = run_dir / f"{os.fsdecode(os.path.basename(path))}-{self._rank}"
         if not copy.exists():
             rows = [line.split(b":") for line in Path(os.fsdecode(path)).read_bytes().split(b"\n")]
             for row in rows:
                 for at in (at for at in kinds if at < len(row) and row[at].isdigit()):
                     row[at] = b"%d" % self._other(int(row[at]), kinds[at])
-            draft = copy.with_suffix(f".{id(self)}")  # another tracer's program may be reading the copy
+            draft = run_dir / f"{copy.name}.{id(self)}"  # another tracer's program may be reading the copy
             draft.write_bytes(b"\n".join(map(b":".join, rows)))
             draft.rename(copy)
-        return bytes(copy)
+        return bytes(copy.unchecked.parent.resolve() / copy.name)

@@ -19,7 +19,6 @@ import re
 import signal
 import threading
 from collections.abc import Callable, Container, Sequence
-from pathlib import Path
 
 from towline.host.clock import now_s
 from towline.host.descriptors import pidfd_open
@@ -32,6 +31,7 @@ from towline.pilot.files.tracing.traced_owner import TracedOwner
 from towline.pilot.files.tracing.unobserved import reads_by_itself
 from towline.pilot.process import job_input, layout, procfs
 from towline.pilot.process.pids import NOBODY
+from towline.pilot.run_directory import RunPath
 
 _GET_REGISTERS, _SET_REGISTERS, _DETACH, _TO_NEXT_CALL, _SEIZE, _INTERRUPT, _LISTEN = (
     12,
@@ -71,8 +71,9 @@ class _Registers(ctypes.Structure):
 
 
 class Tracer:
-    def __init__(self, run_dir: Path, paths: RawPaths, on_error: Callable[[BaseException], None]) -> None:
+    def __init__(self, run_dir: RunPath, paths: RawPaths, on_error: Callable[[BaseException], None]) -> None:
         self._untraced_dir, self._paths, self._on_error = run_dir / layout.UNTRACED_DIR, paths, on_error
+        self._run_dir = run_dir
         self._unfollowed: set[int] = set()  # pidfds
         self._last_unfollowed_s = -math.inf
         self._attaching = asyncio.Lock()
@@ -101,7 +102,7 @@ class Tracer:
         If the node forbids that, only the guard acts.
         """
         loop, attached = asyncio.get_running_loop(), concurrent.futures.Future[bool]()
-        family = _Family(self._paths, loop, self._on_error)
+        family = _Family(self._run_dir, self._paths, loop, self._on_error)
         threading.Thread(target=family.follow, args=(thread, attached), name="tracer", daemon=True).start()
         if not await asyncio.shield(asyncio.wrap_future(attached)):
             self._watch_unfollowed(thread)
@@ -177,9 +178,13 @@ class _Family:
     """Only the thread that has attached may make further requests."""
 
     def __init__(
-        self, paths: RawPaths, loop: asyncio.AbstractEventLoop, on_error: Callable[[BaseException], None]
+        self,
+        run_dir: RunPath,
+        paths: RawPaths,
+        loop: asyncio.AbstractEventLoop,
+        on_error: Callable[[BaseException], None],
     ) -> None:
-        self._paths, self._loop, self._on_error = paths, loop, on_error
+        self._run_dir, self._paths, self._loop, self._on_error = run_dir, paths, loop, on_error
         self._has_started = False
         self._owner: TracedOwner | None = None
         self._members: set[int] = set()  # every thread that it has had
@@ -305,7 +310,11 @@ class _Family:
         with contextlib.suppress(OSError):  # the call is about to fail by itself
             if found := re.fullmatch(rb"/proc/(\d{7,10})(/.*|)", path := path_given(thread, where, arguments)):
                 return Detour(where[1], path, b"/proc/%d%s" % (raw_ids.host_id(thread, int(found[1])), found[2]))
-            if self._owner and only_looks(number, arguments) and (copy := self._owner.account_file(path)):
+            if (
+                self._owner
+                and only_looks(number, arguments)
+                and (copy := self._owner.account_file(path, self._run_dir))
+            ):
                 return Detour(where[1], path, copy)
         return None
 
