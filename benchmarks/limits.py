@@ -6,7 +6,6 @@ It uses the cores that it is allowed, so narrow them with taskset. Rates are med
 CPU time is that of all threads, so a TCP row counts both ends.
 """
 
-from towline.pilot.run_directory import RunPath
 import argparse
 import contextlib
 import ctypes
@@ -33,6 +32,7 @@ from towline.pilot.image.buffers import Buffer
 from towline.pilot.image.page_table import PageTable
 from towline.pilot.page import NodePage
 from towline.pilot.process import layout
+from towline.pilot.run_directory import RunPath
 
 MIB, CHUNK_BYTES, RUNS = 1 << 20, 4 << 20, 5
 CORES = sorted(os.sched_getaffinity(0))

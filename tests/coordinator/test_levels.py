@@ -1,6 +1,5 @@
 """Jobs that an earlier release launched or accepted."""
 
-from towline.pilot.run_directory import RunPath
 import pytest
 from msgspec.structs import replace
 
@@ -9,6 +8,7 @@ from towline.coordinator.state import submissions
 from towline.coordinator.state.machine import transitions
 from towline.pilot.node.incarnation import NodeIncarnation
 from towline.pilot.page import NodePage
+from towline.pilot.run_directory import RunPath
 from towline.protocol import api
 from towline.protocol.base import Refusal
 from towline.protocol.identity import Identity

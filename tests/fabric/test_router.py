@@ -1,6 +1,5 @@
 """The router's parts on their own: the trunk on a simulated network, and its decoders under random input."""
 
-from towline.pilot.run_directory import RunPath
 import contextlib
 import random
 import socket
@@ -15,6 +14,7 @@ from towline.pilot.fabric.router.ordered_stream import Lane, Receiver, Sender
 from towline.pilot.fabric.router.packets import NUMBER
 from towline.pilot.fabric.router.warm_ups import WarmUps
 from towline.pilot.fabric.router.wire import MAX_FRAME_BYTES, Wire
+from towline.pilot.run_directory import RunPath
 
 KEYS = (bytes(32), bytes([1]) * 32)
 

@@ -1,6 +1,5 @@
 """MPI_Comm_spawn: its processes are part of the job in every way."""
 
-from towline.pilot.run_directory import RunPath
 import contextlib
 import shutil
 import subprocess
@@ -18,6 +17,7 @@ from tests.support.mesh import Mesh, spec_of
 from tests.support.rig import Rig
 from towline.pilot.fabric.part import Fabric
 from towline.pilot.fabric.spawn_request import MAX_REQUEST_BYTES, CannotSpawn, Command, parse
+from towline.pilot.run_directory import RunPath
 from towline.protocol.orders import Exited, Started
 from towline.protocol.spawned import SPAWNS_PER_RANK
 from towline.protocol.steps import planned_steps

@@ -1,6 +1,5 @@
 """What a proxy keeps and reads for its ranks follows their partners, and not the job's width."""
 
-from towline.pilot.run_directory import RunPath
 import random
 import tempfile
 from pathlib import Path
@@ -8,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from towline.pilot.fabric.router import node_file
+from towline.pilot.run_directory import RunPath
 from towline.protocol.spawned import spawned_ids_of
 
 RANKS = 30_000

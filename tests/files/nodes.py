@@ -1,6 +1,5 @@
 """Several nodes' working directories in this process, used by real processes. Nothing else of a proxy runs."""
 
-from towline.pilot.run_directory import RunPath
 import asyncio
 import contextlib
 import itertools
@@ -17,6 +16,7 @@ from towline.net.link import Link
 from towline.pilot.contracts import NodeContext
 from towline.pilot.files import Workspace, merge
 from towline.pilot.page import NodePage
+from towline.pilot.run_directory import RunPath
 from towline.protocol.base import Endpoint, Incarnation
 from towline.protocol.identity import Identity
 from towline.protocol.jobs import JobSpec, Program

@@ -1,6 +1,5 @@
 """Programs that do without the C library change nothing in silence, on new kernels and on old ones."""
 
-from towline.pilot.run_directory import RunPath
 import asyncio
 import errno
 import fcntl
@@ -21,6 +20,7 @@ from towline.pilot.files.tracing import filters, guard, tracer, unwatched
 from towline.pilot.files.tracing.glibc_calls import SYSTEMS_LOADER
 from towline.pilot.files.tracing.unobserved import reads_by_itself
 from towline.pilot.process import owner
+from towline.pilot.run_directory import RunPath
 from towline.protocol.orders import Exited, Started
 
 new_kernel = pytest.mark.skipif(not filters.can_notify(), reason="needs Linux 5.8")

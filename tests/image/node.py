@@ -1,6 +1,5 @@
 """Drives `Processes` as a proxy does, with a store in memory and a working directory that is copied at each cut."""
 
-from towline.pilot.run_directory import RunPath
 import asyncio
 import contextlib
 import os
@@ -17,6 +16,7 @@ from towline.pilot.fence import NoFence
 from towline.pilot.image import Processes
 from towline.pilot.node.environment import build_environment
 from towline.pilot.page import NodePage
+from towline.pilot.run_directory import RunPath
 from towline.protocol.base import Incarnation
 from towline.protocol.jobs import JobSpec, Program
 from towline.protocol.levels import LEVEL

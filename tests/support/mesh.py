@@ -1,6 +1,5 @@
 """One incarnation's fabrics and real ranks in the test's own process, joined by links that the test can damage."""
 
-from towline.pilot.run_directory import RunPath
 import asyncio
 import contextlib
 import itertools
@@ -22,6 +21,7 @@ from towline.pilot.fabric.part import Fabric
 from towline.pilot.image import Processes
 from towline.pilot.node.environment import build_environment
 from towline.pilot.page import NodePage
+from towline.pilot.run_directory import RunPath
 from towline.protocol.base import Endpoint, Incarnation
 from towline.protocol.deployment import Timing
 from towline.protocol.identity import Identity
