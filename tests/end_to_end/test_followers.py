@@ -121,3 +121,9 @@ def test_singleton_in_a_job_follows_a_namesake_that_ended_while_the_caller_ran(m
     me("wait", caller)
     me("wait", second := me("logs", caller).stdout.strip())
     assert me("logs", second).stdout == "60\n"
+
+
+def test_a_call_whose_members_would_depend_on_too_many_jobs_is_refused_with_a_remedy(me):  # noqa: F811
+    first = "first=$(sbatch --parsable -a 1-1500 --wrap true)"
+    write(me, f"{HEAD}\n{first}; sbatch -d aftercorr:$first -a 1-1500 --wrap true")
+    assert "Let one small job depend" in me("wait", *me("submit", "job.slurm").stdout.split(), status=1).stderr

@@ -77,4 +77,5 @@ class Since:
     ADDRESSES_BY_NODE = 5  # the file `addresses` has an entry for each node, not for each rank
 
     # Level 6 is this release's.
+    COUNTED_DEPENDENCIES = 6  # a call of sbatch is refused if its members would depend on too many jobs
     FIRST_MEMBERS_ID = 6  # an array's first member knows itself by another id than the array's

@@ -29,6 +29,7 @@ from towline.pilot.image.limits import read_limits
 from towline.pilot.node.environment import IN_SCRATCH
 from towline.pilot.process import procfs
 from towline.protocol.base import Refusal
+from towline.protocol.levels import Since
 from towline.protocol.queue_calls import (
     MOST_CALLS,
     MOST_CALLS_BYTES,
@@ -43,7 +44,7 @@ from towline.protocol.queue_commands import BROADCAST, SUBMITTERS
 from towline.protocol.queue_ids import QueueId, parse_id
 from towline.protocol.queue_job import EarlySignal
 from towline.protocol.settings import Submitter
-from towline.protocol.sizes import check_size
+from towline.protocol.sizes import check_followed, check_size
 from towline.protocol.software import RUN_PATH
 
 _ANSWER_BYTES = 1 << 17
@@ -171,10 +172,19 @@ class QueueDesk:
         call, size_bytes = next_job(queue, words, text, caller, alias), state.submitted_bytes
         for _ in range(len(call.members) or 1):
             size_bytes = check_size(call.spec, size_bytes)
+        self._check_followed(call)
         self._record(call)
         state.submitted_bytes = size_bytes
         is_bare = queue == "pbs" or "parsable" in options.switches
         return _printing("" if "quiet" in options.switches else f"{'Submitted batch job ' * (not is_bare)}{alias}\n")
+
+    def _check_followed(self, call: SubmitCall) -> None:
+        """The coordinator would fail every member, but only after the script had gone on."""
+        launch, words = self._context.launch, call.spec.queue.follows if call.spec.queue else {}
+        if call.members and len(words) > 1 and launch.level >= Since.COUNTED_DEPENDENCIES:
+            arrays = {each.alias: each.members for each in submissions_in(self.state.calls)[0].values()}
+            count = sum(id.has(member) for id in map(parse_id, words) for member in arrays.get(id.job, ()))
+            check_followed(len(call.members), count, len(str(int(launch.incarnation.job) + count)))
 
     def _record(self, call: SubmitCall | Withdrawal) -> None:
         state = self.state
