@@ -219,3 +219,9 @@ def test_the_address_sanitizer_finds_the_programs_leaks_and_no_others(towline):
 async def test_settings_that_hide_a_communicators_context(tmp_path, habits, settings):
     model = habits("mpich").programs[0].argv[0]
     assert await passes(tmp_path, spec_of(4, "sh", "-c", f"MPIR_CVAR_CH4_OFI_{settings} exec {model} two_orders"))
+
+
+@pytest.mark.parametrize("name", ["openmpi4", "openmpi5"])
+async def test_a_collective_takes_a_type_that_is_matched_to_a_kind(tmp_path, built, name):
+    async with Mesh(tmp_path, built(name, PROGRAMS / "kinds.c", 2, []), [("a", [0]), ("b", [1])]) as mesh:
+        assert await mesh.finish() == ["", "7\n"]

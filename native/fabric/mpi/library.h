@@ -118,4 +118,8 @@ bool is_in_order(handle type, long bytes);
 void pack_elements(const void *from, long count, handle type, void *to, long bytes, handle comm);
 void unpack_elements(const void *from, long bytes, void *to, long count, handle type);
 
+/* Such a type may not be freed. Each library has its own numbers for the combiners. */
+#define IS_PREDEFINED(combiner) \
+    (combiner == MPI_COMBINER_NAMED || (combiner >= MPI_COMBINER_F90_REAL && combiner <= MPI_COMBINER_F90_INTEGER))
+
 #endif

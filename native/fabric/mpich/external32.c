@@ -6,7 +6,7 @@
 #include <stdlib.h>
 #include <string.h>
 
-enum { MPI_COMBINER_NAMED = 1 };
+enum { MPI_COMBINER_NAMED = 1, MPI_COMBINER_F90_REAL = 15, MPI_COMBINER_F90_INTEGER = 17 };
 enum { MPI_COMPLEX = 0x4c00081e, MPI_DOUBLE_COMPLEX = 0x4c001022 };
 enum { MPI_LONG_DOUBLE = 0x4c00100c, MPI_REAL16 = 0x4c00102b, MPI_C_LONG_DOUBLE_COMPLEX = 0x4c002042 };
 
@@ -26,7 +26,7 @@ static bool is_disputed(handle type) {
     for (long i = 0; i < parts; i++) {
         found |= is_disputed(part[i]);
         LIBRARY(MPI_Type_get_envelope_c, part[i], &integers, &addresses, &counts, &(long){0}, &combiner);
-        if (combiner != MPI_COMBINER_NAMED) LIBRARY(MPI_Type_free, &part[i]);
+        if (!IS_PREDEFINED(combiner)) LIBRARY(MPI_Type_free, &part[i]);
     }
     free(numbers);
     return found;

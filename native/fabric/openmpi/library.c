@@ -4,6 +4,7 @@
 #include <limits.h>
 
 enum { MPI_COMBINER_NAMED, MPI_COMBINER_DUP, MPI_COMBINER_CONTIGUOUS };
+enum { MPI_COMBINER_F90_REAL = 14, MPI_COMBINER_F90_INTEGER = 16 };
 
 void after_start(void) {}
 
@@ -97,7 +98,8 @@ bool is_in_order(handle type, long bytes) {
     handle element;
     LIBRARY(MPI_Type_get_contents, type, 1, 0, 1, &count, NULL, &element);
     bool is_ordered = builtin_size(element);
-    if (combiner_of(element) != MPI_COMBINER_NAMED) LIBRARY(MPI_Type_free, &element);
+    combiner = combiner_of(element);
+    if (!IS_PREDEFINED(combiner)) LIBRARY(MPI_Type_free, &element);
     return is_ordered;
 }
 
