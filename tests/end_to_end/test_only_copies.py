@@ -2,24 +2,14 @@
 
 import pytest
 
+from tests.cli import test_writes
 from tests.client.played import files_in, shell
 from tests.end_to_end.test_branch import GATE
-from tests.support.command import Command
-from tests.support.lab import running_lab, site, trace, wait_until
+from tests.support.lab import wait_until
 from towline.client import Client, download
 from towline.store.tree_patterns import Patterns
 
-
-@pytest.fixture(scope="module")
-def lab(tmp_path_factory):
-    with running_lab(tmp_path_factory.mktemp("copies") / "lab", trace(site("east"), site("west")), stores=1) as lab:
-        yield lab
-
-
-@pytest.fixture
-def towline(lab, tmp_path):
-    (tmp_path / "work").mkdir()
-    return Command(lab.home, tmp_path / "work")
+lab, towline = test_writes.lab, test_writes.towline
 
 
 @pytest.fixture
@@ -47,7 +37,7 @@ def test_a_second_array_of_the_same_name_gets_folders_of_its_own(towline, tmp_pa
 
 
 def test_below_writes_a_rerun_replaces_its_first_try_and_another_users_job_writes_nothing(towline, client, tmp_path):
-    shell(tmp_path, "mkdir project; echo mine >project/f")
+    shell(tmp_path, "rm -r project/*; echo mine >project/f")
     [job] = submit(towline, "echo $SRANDOM$SRANDOM >../project/f", "--writes", "../project")
     [status] = client.wait([job])
     status.user = "somebody else"
