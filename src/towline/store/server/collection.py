@@ -18,12 +18,11 @@ import itertools
 import logging
 import secrets
 import sqlite3
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 
 from msgspec.structs import astuple
 
-from towline.host.tasks import batches
 from towline.protocol.base import Digest
 from towline.protocol.store import Hold
 from towline.store.api import StoreError
@@ -37,6 +36,7 @@ _OF_HOLD = "FROM held WHERE name = ?1 AND epoch = ?2 AND cut = ?3"
 _IS_TYPED = "typeof(name) || typeof(epoch) || typeof(cut) = 'textintegerinteger'"
 _HELD_PER_COMMIT = 8 * ROWS_PER_COMMIT  # these rows lie side by side
 _SORTED_AT_ONCE = 1 << 16
+_INLINE_BYTES_PER_COMMIT = 1 << 20  # their pages pass through SQLite's log, for which the least ballast must do
 _MISSED = "missed/"  # and a root: the highest row number when it was first missed
 
 SweepPacks = Callable[[Callable[[Hold], bool], Callable[[Sequence[Digest]], bool]], Awaitable[int]]
@@ -52,6 +52,19 @@ class Collection:
     holds: set[Hold | None] = field(default_factory=set)  # used since it began, so perhaps too new to be listed
     missed_roots: set[Digest] = field(default_factory=set)
     surplus: set[Digest] = field(default_factory=set)  # needed, but another server of the site keeps them
+
+
+def _commits(rows: Iterable[tuple[int, Row]]) -> Iterator[list[tuple[int, Row]]]:
+    """Chunks in files come first, since deleting one that lies in the index itself needs room before it makes any."""
+    batch, inline_bytes = list[tuple[int, Row]](), 0
+    for number, row in sorted(rows, key=lambda each: each[1].blob is None):
+        batch.append((number, row))
+        inline_bytes += row.size if row.blob is None and isinstance(row.size, int) else 0
+        if len(batch) == ROWS_PER_COMMIT or inline_bytes >= _INLINE_BYTES_PER_COMMIT:
+            yield batch
+            batch, inline_bytes = [], 0
+    if batch:
+        yield batch
 
 
 class Collector:
@@ -167,7 +180,13 @@ class Collector:
             if error.code != "full":  # it needs no room, but may have shared a commit
                 raise
         known, held = await self.names.compute(read_holds)
-        freed_bytes = await self._delete_garbage(collection, held, await self._spare_for(collection.missed_roots))
+        spared_to = await self._spare_for(collection.missed_roots)
+        try:
+            freed_bytes = await self._delete_garbage(collection, held, spared_to)
+        except StoreError as error:
+            if error.code == "full" and self._current is collection:  # this may make room for the next sweep
+                await self._sweep_packs(has_ended, self._any_lasts)
+            raise
         if self._current is collection:
             freed_bytes += await self._sweep_packs(has_ended, self._any_lasts)
         await self._end_holds(known, has_ended)
@@ -197,27 +216,37 @@ class Collector:
     async def _delete_garbage(self, collection: Collection, held: Keys, spared_to: int) -> int:
         suspects, surplus = await self._gather_suspects(), distinct(unpack_keys(pack_keys(collection.surplus)))
         freed_bytes, spared = 0, list[bytes]()
+
+        async def delete(rows: Sequence[tuple[int, Row]], are_suspects: bool) -> int:
+            """On a full disk, in halves. Each is judged afresh, since a chunk may have been used meanwhile."""
+            garbage = [row for number, row in rows if number > spared_to and row.digest not in collection.touched]
+            garbage = [row for row in garbage if are_suspects or row.digest in collection.surplus]
+            if len(garbage) < len(rows):
+                spared.append(pack_keys(row.digest for _, row in rows))
+            if not garbage or self._current is not collection:
+                return 0
+            log.debug("collecting what nothing needs", extra={"digests": [row.digest for row in garbage]})
+            try:
+                return await self._table.delete(garbage, garbage, unread=True)
+            except StoreError as error:
+                if error.code != "full" or not (half := len(rows) // 2):
+                    raise
+            return await delete(rows[:half], are_suspects) + await delete(rows[half:], are_suspects)
+
         for keys in (suspects, surplus):
             is_held = await self.names.compute(are_among, keys, held)
             spared.append(packed(keys[is_held]))
-            loose = keys[~is_held]
-            async for rows in self._rows_of(loose):
+            async for rows in self._rows_of(keys[~is_held]):
+                freed_bytes += await delete(rows, are_suspects=keys is suspects)
                 if self._current is not collection:
                     return freed_bytes
-                garbage = [row for number, row in rows if number > spared_to and row.digest not in collection.touched]
-                garbage = [row for row in garbage if keys is suspects or row.digest in collection.surplus]
-                if len(garbage) < len(rows):
-                    spared.append(pack_keys(row.digest for _, row in rows))
-                if garbage:
-                    log.debug("collecting what nothing needs", extra={"digests": [row.digest for row in garbage]})
-                    freed_bytes += await self._table.delete(garbage, garbage, unread=True)
         self._suspects[0] = b"".join(spared)
         return freed_bytes
 
     async def _rows_of(self, keys: Keys) -> AsyncIterator[Sequence[tuple[int, Row]]]:
         """In batches for one commit. Rows that were written together share pages, so they are deleted together."""
         for at in range(0, len(keys), _SORTED_AT_ONCE):
-            for batch in batches(await self._table.with_keys(keys[at : at + _SORTED_AT_ONCE]), ROWS_PER_COMMIT):
+            for batch in _commits(await self._table.with_keys(keys[at : at + _SORTED_AT_ONCE])):
                 yield batch
 
     async def _end_holds(self, counts: dict[Hold, int], has_ended: Callable[[Hold], bool]) -> None:
