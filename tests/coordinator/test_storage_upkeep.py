@@ -63,7 +63,7 @@ def test_an_output_that_no_site_can_find_keeps_what_it_may_name_and_says_so():
     assert scene.stores.missing(output) == [output]
 
 
-@pytest.mark.parametrize("obstacle", [None, "the other copy is out of reach", "somebody fetches it"])
+@pytest.mark.parametrize("obstacle", [None, "the other copy is out of reach", "a part of it is", "somebody fetches it"])
 def test_the_older_checkpoint_makes_room_only_while_the_newest_is_safe_and_nobody_reads_it(obstacle):
     scene = Scene("ab", compute="b")
     job = scene.submit(steps=400, checkpoint_every_s=30)
@@ -72,7 +72,12 @@ def test_the_older_checkpoint_makes_room_only_while_the_newest_is_safe_and_nobod
     if obstacle == "somebody fetches it":
         scene.ask(api.Pin(id=job, root=older.root, for_s=100))
     elif obstacle:
-        scene.stores.servers["a"][0].stop(60)
+        first, second = scene.stores.servers["a"]
+        first.stop(60)
+        if obstacle == "a part of it is":
+            second.disk.full_until_s = scene.kernel.now_s + 60  # or a repair would make the copy whole there
+        else:
+            second.stop(60)
         scene.wait(TIMING.lease_s)
     scene.faults.strike("storage_full", "b", 60)
     scene.wait(40)

@@ -81,6 +81,10 @@ class OutputNotStored(Cause, frozen=True):
     lacks_room: bool = False  # a store was too full in the last round of tries
     has_tried_all: bool = False  # every store has been tried
     failure: Failure | None = None
+    first_held_cut: int = 0  # what was written under an earlier number found no room, and is not needed
+    awaited_turn: int = 0  # if not 0, the lead waits for the `StoreOutput` that has this number
+    least_bytes: int = 0  # about the least room that it needs at any site
+    most_bytes: int = 0  # what it needs at a site that has none of it
 
     def __str__(self) -> str:
         failed = f". It has failed: {self.failure}" if self.failure else ""

@@ -314,6 +314,12 @@ class Store(Message):
     confirm_at: list[str] = []  # if given, it is refused unless these sites still hold what it names of earlier cuts
 
 
+class Weigh(Message):
+    """In place of Store: the node writes nothing, and its answer to EndCut has all that it would have written."""
+
+    attempt: int
+
+
 class Coming(Message):
     """From a node to the one that its ranks are moving to: this chunk is being written at that site."""
 
@@ -341,7 +347,7 @@ class EndCut(Message):
 
 
 EventRequest = SignalRanks | PlaceFiles | CheckHandlers
-CutStep = Park | Settle | Freeze | Thaw | Store | EndCut
+CutStep = Park | Settle | Freeze | Thaw | Store | Weigh | EndCut
 _AboutUse = AboutDelivery | CheckProgress | GetStacks | Measure | MeasurePace | ListLooks | AwaitLines
 _AboutEnding = (
     AreLeftoversIdle | EndIdleTools | StopWaiting | FindErrors | Search | SearchBeforeStart | ListReads | ListUnread

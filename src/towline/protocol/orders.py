@@ -126,6 +126,14 @@ class AwaitHandlers(Message):
     number: int
 
 
+class StoreOutput(Message):
+    """For a lead whose output has found a store too full: try this site now. Answered with Stalled if that fails."""
+
+    incarnation: Incarnation
+    turn: int  # as in `OutputNotStored`
+    site: str
+
+
 class Terminate(Message):
     """For the lead: kill the ranks, and store the files as they stand. Answered with Terminated or Exited."""
 
@@ -138,7 +146,7 @@ class Stop(Message):
     incarnation: Incarnation
 
 
-LeadOrder = TakeCut | Unpark | StartStep | Terminate | AwaitHandlers
+LeadOrder = TakeCut | Unpark | StartStep | Terminate | AwaitHandlers | StoreOutput
 Order = Launch | EarlyLaunch | LeadOrder | Stop
 
 

@@ -20,7 +20,7 @@ MAX_DIGESTS = 4096  # in one request
 BULK_BYTES = 256 << 10  # a smaller message never waits behind larger ones, nor holds them up
 IN_DOUBT = -1  # in place of a size: the server may have the chunk, but cannot read it or cannot tell
 FINAL_CUT = 1 << 31  # the number under which a job's output is first written
-FINAL_CUT_AGAIN = FINAL_CUT + 1  # and every later try, which writes only what its site still lacks
+FINAL_CUT_AGAIN = FINAL_CUT + 1  # a later try has this or a higher one, and writes only what its site still lacks
 
 _Digest = Annotated[Digest, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")]
 _PackName = Annotated[str, msgspec.Meta(pattern=r"\A[^/]{1,200}/[0-9]{1,9}\.pack\Z")]

@@ -66,7 +66,7 @@ class SiteWriter:
         self._is_own_cut = is_own_cut
         self._joiners: dict[Server, Joiner[Chunks, None]] = {}
         # A pack is written without a look at what the site has, so each try would store the output once more.
-        self._is_repeat = hold.cut == FINAL_CUT_AGAIN
+        self._is_repeat = hold.cut >= FINAL_CUT_AGAIN
         is_packed = is_own_cut and not self._is_repeat
         self._packs = PackWriter(fleet, hold, self._copy_to, urgency, self._through_servers) if is_packed else None
 

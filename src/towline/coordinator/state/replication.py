@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from towline.coordinator.state.context import Context, Stopwatch
 from towline.coordinator.state.instructions import CallOff, MakeDurable
 from towline.coordinator.state.records import Copies
+from towline.coordinator.state.repair_room import RepairRoom
 from towline.protocol.base import Digest, JobId
 from towline.protocol.intervals import doubled
 from towline.protocol.jobs import Stored
@@ -18,7 +19,8 @@ from towline.protocol.store import Usage
 from towline.protocol.transfers import Urgency
 from towline.store.api import StoreError
 
-_MORE_ROOM = 1.1  # a withdrawn copy returns early if there is this much more room than it had
+MORE_ROOM = 1.1  # a withdrawn copy returns early if there is this much more room than it had
+_SHARE_FOR_NEW_JOBS = 0.05  # of a site's storage, which repairs leave free during an outage
 
 
 @dataclass
@@ -35,7 +37,12 @@ class Storage:
     doubtful: set[Digest] = field(default_factory=set)  # roots with a part that is out of reach here
     arrived: set[Digest] = field(default_factory=set)  # found whole here since the last collection began
     measured_since_s: float = float("-inf")  # `usage` shows the effect of a collection that began then
+    server_left_s: float = float("-inf")  # when a probe last missed a server that the probe before had found
+    whole_in_reach: set[Digest] = field(default_factory=set)  # while a server is away: roots found whole without it
+    is_unverifiable: bool = False  # its collections have failed for so long that its copies are made again elsewhere
+    repair_room: RepairRoom = field(default_factory=RepairRoom)
     # These are set by `room.py`.
+    next_cut_bytes: int = 0  # the largest that a running job may bring
     needs_room: bool = False  # the next collection cannot wait
     keeps_caches: bool = True
     freeable_bytes: int = 0
@@ -75,6 +82,8 @@ class Copying:
     size_bytes: int | None = None  # known once a site has it whole
     afresh: bool = False  # for an output, which no later checkpoint will check again
     is_cut: bool = False  # one that has yet to count
+    is_repair: bool = False
+    queued_at: set[str] = field(default_factory=set)  # where other repairs have been lent the room that it needs
     durable: bool = False
     lost: str | None = None  # why it can never become durable
     may_return: bool = False  # once it is lost, it is looked for again
@@ -114,7 +123,9 @@ class Replication:
     def is_safe(self, root: Digest, without: str = "") -> bool:
         """Whether enough sites hold the root, with no sign of trouble at any of them."""
         return self._needed <= sum(
-            (storage := self.storage[site]).has_all_servers
+            (storage := self.storage[site]).reachable
+            and (storage.has_all_servers or root in storage.whole_in_reach)
+            and not storage.is_unverifiable
             and storage.replaced_at_s is None
             and root not in storage.doubtful
             for site in self.holders(root)
@@ -141,8 +152,14 @@ class Replication:
         return min(free_bytes[: self._needed], default=0)
 
     def is_whole_in_reach(self, copying: Copying) -> bool:
-        """Whether a site that has confirmed the root still has all its servers in reach."""
-        return any(self.storage[site].has_all_servers for site in copying.done)
+        """Whether a site that has confirmed the root still has in reach all the servers that it did so with."""
+
+        def is_whole_at(site: str) -> bool:
+            storage, root = self.storage[site], copying.root
+            is_unchanged = storage.server_left_s < copying.tried_s[site] and root not in storage.doubtful
+            return storage.has_all_servers or (storage.reachable and (is_unchanged or root in storage.whole_in_reach))
+
+        return any(map(is_whole_at, copying.done))
 
     def is_steady(self) -> bool:
         """Whether enough stores have been up for a lease, by when any that restarted with them would be up too."""
@@ -165,13 +182,14 @@ class Replication:
         urgency: Urgency = Urgency.RESTART,
         afresh: bool = False,
         is_cut: bool = False,
+        is_repair: bool = False,
     ) -> Copying:
         """`on_change` is called when it becomes durable, lost or stuck. It must only take note."""
         sources = [site for site in sources if site in self.storage]
         copying = Copying(
             root, sources, self._targets(prefer, sources), on_change, urgent, urgency, Stopwatch(self._context)
         )
-        self.active[copying], copying.afresh, copying.is_cut = None, afresh, is_cut
+        self.active[copying], copying.afresh, copying.is_cut, copying.is_repair = None, afresh, is_cut, is_repair
         self._step(copying)
         return copying
 
@@ -195,14 +213,16 @@ class Replication:
 
     def _call_off(self, copying: Copying, site: str) -> None:
         del self._tickets[ticket := copying.flying.pop(site)]
+        self.storage[site].repair_room.settle(copying)
         self._context.instruct(CallOff(ticket))
 
-    def withdraw_stuck_output(self, site: str) -> bool:
-        """Gives up, for now, the part of one output that the site has no room to finish. It is whole elsewhere."""
+    def withdraw_stuck_copy(self, site: str) -> bool:
+        """Gives up, for now, the part of one output or repair that the site cannot finish. It is whole elsewhere."""
         context = self._context
         for copying in self.active:
             is_stuck = site in copying.failures and copying.stuck_for_s() > context.timing.patience_s
-            if copying.afresh and is_stuck and site not in copying.withdrawn and self.is_whole_in_reach(copying):
+            is_stuck &= copying.afresh or copying.is_repair
+            if is_stuck and site not in copying.withdrawn and self.is_whole_in_reach(copying):
                 timing = context.timing
                 away_s = doubled(timing.first_withdrawal_s, copying.withdrawals, timing.longest_withdrawal_s)
                 usage = self.storage[site].usage
@@ -245,12 +265,30 @@ class Replication:
     def _most_bytes(self, copying: Copying, site: str) -> int | None:
         """The room that the site could make for a root of which it has no unique part. None: it is to try anyway."""
         storage = self.storage[site]
+        if copying.is_repair:
+            room_bytes = self._repair_bytes(copying, site)
+            return storage.repair_room.lend(copying, room_bytes, in_full=site in copying.queued_at)
         is_second_copy = self.is_whole_in_reach(copying) or (len(copying.sources) == 1 and site not in copying.sources)
         must_fit = copying.afresh and is_second_copy and not storage.usage.full
         must_fit |= copying.is_cut and self.turns_away(site, copying.sources)
-        if not (must_fit and storage.has_all_servers):
+        if not (must_fit and storage.usage.servers_up):
             return None
         return min(storage.usage.free_bytes + storage.freeable_bytes, 1 << 62)
+
+    def _is_for_outage(self, copying: Copying) -> bool:
+        """Whether it is the repair of a root that has lost no copy, but has one at a server that is away."""
+        if not copying.is_repair or (not copying.done and all(site in copying.failures for site in copying.sources)):
+            return False
+        holders = [self.storage[site] for site in self.holders(copying.root)]
+        is_any_away = any(each.is_unverifiable or not each.has_all_servers for each in holders)
+        return len(holders) >= self._needed and is_any_away
+
+    def _repair_bytes(self, copying: Copying, site: str, freed_bytes: int = 0) -> int | None:
+        """The room that a repair may take. An outage will probably end, so jobs must be able to go on meanwhile."""
+        storage, usage = self.storage[site], self.storage[site].usage
+        left_bytes = storage.next_cut_bytes + int(_SHARE_FOR_NEW_JOBS * (usage.stored_bytes + usage.free_bytes))
+        room_bytes = usage.free_bytes + freed_bytes - (left_bytes if self._is_for_outage(copying) else 0)
+        return min(max(0, room_bytes), 1 << 62) if usage.servers_up else None
 
     def _await_room(self, copying: Copying, site: str) -> None:
         """Such a try writes next to nothing, so it is soon made again."""
@@ -263,23 +301,32 @@ class Replication:
             for_s = context.timing.cut_room_wait_s if copying.is_cut else context.timing.patience_s
             copying.withdrawn[site] = context.now_s + for_s, self.storage[site].usage.free_bytes
 
-    def awaits_room_at(self, site: str) -> bool:
-        """Whether an output has no other site to go to, and might fit at this one if enough were deleted."""
-        usage = self.storage[site].usage
+    def awaits_room_at(self, site: str, *, from_checkpoints: bool = False) -> bool:
+        """Whether a copy has no other site to go to, and might fit at this one if enough were deleted.
+
+        A repair for an outage is worth jobs' older checkpoints only if those would make its room.
+        """
+        storage = self.storage[site]
+
+        def most_bytes(copying: Copying) -> int:
+            if from_checkpoints and self._is_for_outage(copying):
+                return self._repair_bytes(copying, site, storage.freeable_bytes) or 0
+            return storage.usage.stored_bytes + storage.usage.free_bytes
+
         return any(
             site in each.too_large_for
             and site not in each.flying
             and not each.durable
             and each.trouble is not None
             and each.size_bytes is not None
-            and each.size_bytes <= usage.stored_bytes + usage.free_bytes
+            and each.size_bytes <= most_bytes(each)
             for each in self.active
         )
 
     def _review_withdrawals(self, copying: Copying) -> None:
         for site, (until_s, room_bytes) in list(copying.withdrawn.items()):
             usage = self.storage[site].usage
-            has_more_room = not usage.full and usage.free_bytes > _MORE_ROOM * room_bytes
+            has_more_room = not usage.full and usage.free_bytes > MORE_ROOM * room_bytes
             if has_more_room or self._context.now_s > until_s or not copying.done:
                 del copying.withdrawn[site]
 
@@ -316,6 +363,8 @@ class Replication:
             return
         copying, site = self._tickets.pop(ticket)
         del copying.flying[site]
+        was_share = (room := self.storage[site].repair_room).is_share(copying)
+        room.settle(copying, 0 if isinstance(result, StoreError) else result)
         if not isinstance(result, StoreError):
             copying.size_bytes = result
             copying.done.append(site)
@@ -326,6 +375,8 @@ class Replication:
         elif result.code == "lost" or (result.code == "invalid" and copying.root not in self._copies):
             # A root that has once been whole is well-formed, so there `invalid` is about the request.
             copying.lost = str(result)
+        elif result.code == "too_large" and was_share:
+            copying.queued_at.add(site)
         else:
             copying.failures[site] = (self._context.now_s, result)
             if result.code == "too_large":
@@ -359,21 +410,36 @@ class Replication:
         context = self._context
         self._review_withdrawals(copying)
         idle = [site for site in copying.targets if site not in copying.done and site not in copying.flying]
+        copying.queued_at = {site for site in copying.queued_at if self.storage[site].reachable}
+        queued = [site for site in idle if site in copying.queued_at]
+        for site in queued:
+            if self.storage[site].repair_room.has_all_for(copying, self._repair_bytes(copying, site)):
+                self._try(copying, site)
+        idle = [site for site in idle if site not in queued and not self._is_being_replaced(copying, site)]
         # Sites that have not failed come first, and then the site that failed longest ago.
         for site in sorted(idle, key=lambda site: copying.failures[site][0] if site in copying.failures else -1e18):
-            if len(copying.done) + len(copying.flying) >= self._needed:
+            if len(copying.done) + len(copying.flying) + len(copying.queued_at) >= self._needed:
                 break
             resting = (
                 site in copying.failures and context.now_s < copying.failures[site][0] + context.timing.copy_retry_s
             )
             if self.storage[site].reachable and not resting and site not in copying.withdrawn:
-                copying.usage_before.setdefault(site, self.storage[site].usage)
-                ticket = copying.flying[site] = context.new_ticket()
-                self._tickets[ticket], copying.tried_s[site] = (copying, site), context.now_s
-                sources = list(dict.fromkeys(copying.sources + copying.done))
-                how = copying.urgent, copying.urgency, copying.afresh, self._most_bytes(copying, site), copying.is_cut
-                context.instruct(MakeDurable(ticket, copying.root, site, sources, *how))
+                self._try(copying, site)
         self._judge(copying)
+
+    def _is_being_replaced(self, copying: Copying, site: str) -> bool:
+        """Such a site's word would end the repair, and the next survey would begin it again."""
+        return copying.is_repair and self.storage[site].is_unverifiable and site in self.holders(copying.root)
+
+    def _try(self, copying: Copying, site: str) -> None:
+        context = self._context
+        copying.usage_before.setdefault(site, self.storage[site].usage)
+        ticket = copying.flying[site] = context.new_ticket()
+        self._tickets[ticket], copying.tried_s[site] = (copying, site), context.now_s
+        sources = list(dict.fromkeys(copying.sources + copying.done))
+        how = copying.urgent, copying.urgency, copying.afresh, self._most_bytes(copying, site), copying.is_cut
+        copying.queued_at.discard(site)
+        context.instruct(MakeDurable(ticket, copying.root, site, sources, *how))
 
     def _judge(self, copying: Copying) -> None:
         """A copy is stuck while too few sites have it or are on a try that has not followed a failure.
@@ -382,7 +448,7 @@ class Replication:
         turn. It is not given up while it lasts, but if it fails with nothing arrived, all its time has counted.
         """
         context, was_stuck = self._context, copying.trouble is not None
-        hopeful = [site for site in copying.flying if site not in copying.failures]
+        hopeful = [site for site in (*copying.flying, *copying.queued_at) if site not in copying.failures]
         is_well = len(copying.done) + len(hopeful) >= self._needed
         copying.stuck.unbroken(holds=not is_well)
         if is_well:

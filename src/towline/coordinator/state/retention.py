@@ -57,7 +57,13 @@ class Retention:
         self._used_at_s = dict.fromkeys(tables.uploads, context.now_s)  # of uploads
         self._pin_ends_s = {root: {"": context.now_s + pin.for_s} for root, pin in tables.pins.items()}  # by reader
         self._gone: dict[Incarnation, Stopwatch] = {}  # those that still have a hold
+        self._first_held_cuts: dict[Incarnation, int] = {}
         self._look_at_s = context.now_s
+
+    def hold_outputs_from(self, cuts: dict[Incarnation, int]) -> None:
+        """These leads have said that their earlier tries at storing an output found no room, and are over."""
+        self._context.garbage_marks += bool(cuts.items() - self._first_held_cuts.items())
+        self._first_held_cuts = cuts
 
     def open_upload(self, user: str, name: str) -> None:
         uploads = self._tables.uploads
@@ -149,7 +155,8 @@ class Retention:
             if (incarnation := job.incarnation) and not incarnation.closed:
                 # A failed cut's hold has ended too. The lead builds no later cut on a cut that it could not store.
                 answered = max(incarnation.stored_cut, incarnation.answered_cut)
-                holds.append(Hold.of_cut(incarnation.id, answered + 1 if answered else 0))
+                first_cut = max(answered + 1 if answered else 0, self._first_held_cuts.get(incarnation.id, 0))
+                holds.append(Hold.of_cut(incarnation.id, first_cut))
                 if job.ranks == "starting" and site in incarnation.sites:
                     being_read.update([incarnation.resume, *tables.specs[job.id].roots])
                 note(incarnation.resume)

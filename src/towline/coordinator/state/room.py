@@ -10,14 +10,15 @@ that another root shares are never counted as freed. In order:
 2. Copies that are only a cache, and then those that enough other sites hold too (`spare_copies.py`).
 3. Cuts that are stuck, and that a newer one has overtaken.
 4. The older checkpoint, while the newest is whole at enough sites and nobody reads the older.
-5. At a full site, its parts of other sites' cuts, and then of an output that is whole elsewhere. They are tried again
-   once they seem to fit.
+5. At a full site, its parts of other sites' cuts, and then of an output or a repair that is whole elsewhere. They are
+   tried again once they seem to fit.
 6. A cut that is stored and does not count is copied, so that the checkpoint before it becomes the older one.
 
 A job's newest checkpoint never goes, nor the last stored cut that its next builds on.
 
 An output's second copy is not begun if it seems not to fit even after step 4. Steps 1 to 4 are taken while it waits,
-unless another site takes it or it would not fit even in an empty store.
+unless another site takes it or it would not fit even in an empty store. The same goes for a repair
+(`repair_room.py`), and for an output that no store has yet (`output_turns.py`).
 """
 
 import math
@@ -28,6 +29,7 @@ from dataclasses import dataclass, field
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.lifecycle import Lifecycle
 from towline.coordinator.state.machine.events import CopyAimed, CutGivenUp, OlderCheckpointFreed
+from towline.coordinator.state.output_turns import OutputTurns
 from towline.coordinator.state.records import Job
 from towline.coordinator.state.replication import Replication, Storage
 from towline.coordinator.state.retention import Retention
@@ -68,6 +70,7 @@ class Room:
         self._context, self._replication, self._lifecycle = context, replication, lifecycle
         self._sites = {site: _SiteRoom() for site in replication.storage}
         self._spare_copies = SpareCopies(context, replication)
+        self._outputs = OutputTurns(context, replication, retention, lifecycle)
         self._refused: dict[JobId, _Refusal] = {}
         self._tried: dict[JobId, tuple[_Cut, float]] = {}  # the last cut that was ordered although it seemed too large
         self._changed_bytes: dict[JobId, int] = {}  # the most that its recent cuts have had to write
@@ -184,10 +187,18 @@ class Room:
         next_needs = {name: self._next_needs(job) for name, job in in_doubt.items()}
         self._sites[site].reserved = {cut: size_bytes for where, cut, size_bytes in self._under_way() if where == site}
         self._replication.storage[site].freeable_bytes = sum(map(self._size_bytes, self._with_spare_checkpoint(site)))
+        self._replication.storage[site].next_cut_bytes = self._next_cut_bytes(site, running.values())
+        self._outputs.probed()
         self._make_room(site, self._shortage_bytes(site, next_needs))
         self._replication.short_of_room = {
             name: reason for name, needs in next_needs.items() if (reason := self._reason(running[name], needs))
         }
+
+    def _next_cut_bytes(self, site: str, running: Iterable[Job]) -> int:
+        """During an outage any job's cuts may come here, unless they are too large for the site."""
+        storage = self._replication.storage[site]
+        most_bytes = storage.usage.free_bytes + storage.freeable_bytes + sum(self._sites[site].reserved.values())
+        return max((size for size in map(self._size_bytes, running) if size <= most_bytes), default=0)
 
     def _has_room_for_any(self, site: str, running: Iterable[Job]) -> bool:
         """Usually it has, and there is then no need to work out where each job's next cut would go."""
@@ -223,11 +234,13 @@ class Room:
 
     def _make_room(self, site: str, shortage_bytes: int) -> None:
         room, storage = self._sites[site], self._replication.storage[site]
-        if not (shortage_bytes or self._replication.awaits_room_at(site)):
+        is_needed = shortage_bytes > 0 or self._outputs.awaits_room_at(site)
+        if not (is_needed or self._replication.awaits_room_at(site)):
             room.acted_at_s, room.is_exhausted, storage.keeps_caches = None, False, True
             self._spare_copies.leave(site)
             return
         room.is_exhausted &= shortage_bytes > 0
+        is_needed = is_needed or self._replication.awaits_room_at(site, from_checkpoints=True)
         if room.acted_at_s is None:
             self._collect_soon(room, storage)
         elif storage.measured_since_s < room.acted_at_s:
@@ -240,9 +253,9 @@ class Room:
         elif (
             self._spare_copies.free(site)
             or self._drop_stuck_cuts(site)
-            or self._drop_older_checkpoints(site, max(1, shortage_bytes))
+            or (is_needed and self._drop_older_checkpoints(site, max(1, shortage_bytes)))
             or (storage.usage.full and self._replication.withdraw_stuck_cuts(site))
-            or (storage.usage.full and self._replication.withdraw_stuck_output(site))
+            or (storage.usage.full and self._replication.withdraw_stuck_copy(site))
         ):
             room.is_exhausted = False
             self._collect_soon(room, storage)

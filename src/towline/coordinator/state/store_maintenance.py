@@ -10,6 +10,7 @@ from towline.coordinator.state.instructions import Collect, Log, ProbeStorage
 from towline.coordinator.state.job_states import OUTPUT_DESTROYED
 from towline.coordinator.state.machine.events import OutputAudited
 from towline.coordinator.state.records import Copies, Job
+from towline.coordinator.state.repair_room import MAX_REPAIRS
 from towline.coordinator.state.replication import Copying, Replication, Storage
 from towline.coordinator.state.retention import counted_roots
 from towline.coordinator.state.sizes import SIZES
@@ -20,7 +21,6 @@ from towline.protocol.transfers import Urgency
 from towline.scheduler.events import StorageChanged
 from towline.store.api import StoreError
 
-MAX_REPAIRS = 32
 _MOST_NAMED = 5  # jobs, in a notice
 ROOTS_PER_AUDIT_LEASE = 20  # the more an audit costs, the rarer it is
 COLLECTION_DUTY = 0.25  # the most of its time that a store spends collecting
@@ -71,6 +71,9 @@ class StoreMaintenance:
         was_reachable, before, old_fault = storage.reachable, storage.usage, storage.fault
         if isinstance(result, Usage) and result.servers_up:
             storage.usage, storage.down_since_s, storage.measured_since_s = result, None, chores.probing_after_s
+            storage.repair_room.probed()
+            if before.disks.keys() - result.disks.keys() or result.servers_up < before.servers_up:
+                storage.server_left_s, storage.whole_in_reach = context.now_s, set()
             storage.up_since_s = storage.up_since_s if was_reachable else context.now_s
             storage.fault = result.problem or (f"the storage at {site} is full" if result.full else None)
             chores.vanished_bytes += max(0, before.stored_bytes - result.stored_bytes)
@@ -173,10 +176,12 @@ class StoreMaintenance:
             chores.garbage_marks, chores.rested_at_s = -1, context.now_s + context.timing.collection_rest_s
             context.instruct(Log("storage", f"could not collect at {site}: {result}"))
             chores.failing_since_s = context.now_s if chores.failing_since_s is None else chores.failing_since_s
+            storage.whole_in_reach = set()
+            storage.is_unverifiable = context.now_s >= chores.failing_since_s + context.timing.absent_storage_s
             if context.now_s > chores.failing_since_s + context.timing.lease_s:
                 storage.notices["collection"] = f"nothing is deleted or audited: {result}"
             return
-        chores.failing_since_s = None
+        chores.failing_since_s, storage.is_unverifiable = None, False
         storage.notices.pop("collection", None)
         if chores.auditing:
             self._unaudited.discard(site)
@@ -193,6 +198,8 @@ class StoreMaintenance:
             storage.replaced_at_s = None
             chores.suspects.clear()
             del storage.notices["disk"]
+        is_current = result.partial and began_s >= storage.server_left_s
+        storage.whole_in_reach = set(result.whole if is_current else ())
         self._take_verdicts(site, result)
         self._note_doubts(site, result)
         self._explain_kept_garbage(storage, result)
@@ -348,6 +355,7 @@ class StoreMaintenance:
         context, replication = self._context, self._replication
         limit_s = context.timing.absent_storage_s
         present = {site for site in replication.storage if self._away_for_s(site) < limit_s}
+        present -= {site for site, storage in replication.storage.items() if storage.is_unverifiable}
 
         def lacks_a_copy(sites: list[str], is_lost: bool) -> bool:
             return not is_lost and len(present.intersection(sites)) < context.deployment.copies
@@ -395,7 +403,9 @@ class StoreMaintenance:
     def _begin_repair(self, root: Digest, urgency: Urgency) -> None:
         sources = self._replication.stored(root).sites
         prefer = [*sources, *self._replication.holders(root)]  # a site with one new disk still has most of it
-        self._repairs[root] = self._replication.begin(root, sources, prefer, self._note_change, urgency=urgency)
+        self._repairs[root] = self._replication.begin(
+            root, sources, prefer, self._note_change, urgency=urgency, is_repair=True
+        )
 
     def _note_change(self) -> None:
         self._repairs_changed = True

@@ -206,6 +206,17 @@ class Cutter:
             self.start_afresh()  # some nodes may have stored their share, which nobody will copy
             raise
 
+    async def weigh_output(self) -> int:
+        """The bytes that it needs at a site which has none of it. Raises CannotCut."""
+        self.start_afresh()
+        try:
+            capture = await self.capture(final=True)
+            async with self._ended_on_refusal():
+                await self._gang.ask_all(gang.Weigh(attempt=capture.attempt))
+                return await self.end(has_failed=True)
+        finally:
+            self.start_afresh()  # the nodes take what they have weighed for stored
+
     def _where_to_confirm(self, capture: Capture, copy_tells_late: bool) -> list[str]:
         """What a cut names of earlier ones may be gone. Its copy shows that, but perhaps only after the ranks' end."""
         sites = sorted(self._written_at)

@@ -1,9 +1,7 @@
 """What an incarnation's first node does for all: it runs the planned steps in turn, and stores the output."""
 
 import asyncio
-import collections
 import contextlib
-import itertools
 import logging
 import math
 from collections.abc import Callable, Sequence
@@ -23,6 +21,7 @@ from towline.pilot.lead.launched_steps import LaunchedSteps, Surroundings
 from towline.pilot.lead.linger import awaited_names, limit_wait, listed
 from towline.pilot.lead.live_output import LiveOutput
 from towline.pilot.lead.networks import carried_by, has_provider
+from towline.pilot.lead.output_tries import OutputTries
 from towline.pilot.lead.position import PositionReporter
 from towline.pilot.lead.profile import profile_of, report_paces
 from towline.pilot.lead.script_signals import keep_script_time
@@ -33,7 +32,7 @@ from towline.pilot.lead.user_events import UserEvents
 from towline.pilot.node.incarnation import NodeIncarnation
 from towline.protocol import gang
 from towline.protocol.base import Refusal
-from towline.protocol.causes import Failure, NodeSilent, NoLease, OutputNotStored, PeerUnreachable, Stall
+from towline.protocol.causes import CutProblem, Failure, NodeSilent, NoLease, PeerUnreachable, Stall
 from towline.protocol.gang import NodeState, StepState
 from towline.protocol.jobs import Stored
 from towline.protocol.looks import Looks
@@ -46,20 +45,19 @@ from towline.protocol.orders import (
     Report,
     Stalled,
     Started,
+    StoreOutput,
     Terminate,
     Terminated,
 )
 from towline.protocol.snapshot import Follow, Printed
 from towline.protocol.stacks import Stack
 from towline.protocol.steps import MAIN, Step, planned_steps
-from towline.protocol.store import FINAL_CUT, FINAL_CUT_AGAIN
 from towline.protocol.user_events import Position
 from towline.store.client import StoreClient
 
 log = logging.getLogger(__name__)
 
 FIRST_PROFILE_S, LAST_PROFILE_S = 2.0, 300.0
-_FINAL_RETRY_S = 1.0
 _CONNECTING_S, _CONNECTING_BEATS = 15.0, 4  # in the first 15 s, a stall counts only after this many heartbeats
 
 
@@ -78,6 +76,7 @@ class Lead:
         self._last_line = LastLine(self._gang, report)
         self._deliveries = Deliveries(self._gang, store, self._tasks, self._changes)
         self._cutter = Cutter(self._gang, store, self._deliveries, lambda: self._launched.freeze())
+        self._output_tries = OutputTries(own.context.home.deployment.storage_sites)
         self._events = UserEvents(self._gang, self._tasks, report)
         self.position = PositionReporter(self._gang, report, self._is_idle)
         self._lost_position: Position | None = None
@@ -128,6 +127,8 @@ class Lead:
                 self._must_terminate = True
                 if not self._has_begun:
                     self._report(Terminated(incarnation=self._incarnation, root=None, sites=[]))
+            case StoreOutput():
+                self._output_tries.order(order)
             case AwaitHandlers():
                 self._events.await_handlers(order.number)
             case _:
@@ -329,24 +330,17 @@ class Lead:
 
     async def _store_output(self) -> Stored | None:
         """Waits for as long as every store is away or full. The nodes have the only copy, even if the job failed."""
-        sites = self._gang.own.context.home.deployment.storage_sites
-        choices = itertools.cycle([[], *([site] for site in sites)])  # each node's nearest, then one site for all
-        lacks_room: collections.deque[bool] = collections.deque(maxlen=len(sites) + 1)  # for each choice
-        cuts = itertools.chain([FINAL_CUT], itertools.repeat(FINAL_CUT_AGAIN))
+        tries = self._output_tries
         while True:
             try:
                 capture = await self._cutter.capture(final=True)
-                stored = (await self._cutter.store(capture, next(cuts), next(choices))).stored
+                stored = (await self._cutter.store(capture, tries.cut, tries.copy_to)).stored
             except CannotCut as error:
                 log.warning("the output is not stored yet: %s", error, extra=self._gang.own.facts)
                 if error.lasting:
                     self._fail(Failure(text=str(error), is_refusal=True))
                     return None
-                lacks_room.append(error.no_room)
-                problem, has_tried_all = self._cutter.problem(error), len(lacks_room) > len(sites)
-                stall = OutputNotStored(problem, any(lacks_room), has_tried_all, self._failure)
-                self._report(Stalled(incarnation=self._incarnation, cause=stall))
-                await asyncio.sleep(_FINAL_RETRY_S)
+                await self._await_next_try(self._cutter.problem(error))
             else:
                 # A part may have found fault with the job only now, and the watchers may not have heard yet.
                 for state in (states := await self._gang.ask_all(gang.Watch(since=-1, wait_s=0), NodeState)):
@@ -354,6 +348,21 @@ class Lead:
                 self._gang.own.killed.update(name for state in states for name in state.killed)
                 self._last_line.tell(states, at_once=True)
                 return stored
+
+    async def _await_next_try(self, problem: CutProblem) -> None:
+        def report(is_ready: bool = True) -> None:
+            stall = tries.stall(problem, self._failure, is_ready=is_ready)
+            self._report(Stalled(incarnation=self._incarnation, cause=stall))
+
+        (tries := self._output_tries).failed(problem)
+        if problem.no_room and not tries.size_bytes and not self._must_save():
+            report(is_ready=False)  # so that the room is freed meanwhile
+            with contextlib.suppress(CannotCut):  # the next try meets the same trouble, and reports it
+                tries.size_bytes = await self._cutter.weigh_output()
+        await tries.await_next(report, self._must_save)
+
+    def _must_save(self) -> bool:
+        return any(state.must_save for state in self._states)
 
     def _stall(self) -> Stall | None:
         if silent := self._gang.own.branch.silence.node:

@@ -19,6 +19,7 @@ from towline.protocol.store import FINAL_CUT, Hold
 from towline.protocol.transfers import Urgency
 from towline.store.api import Data, StoreError, Writer
 from towline.store.client import StoreClient
+from towline.store.null_writer import NullWriter
 from towline.store.paged.names import paths_in_tree
 
 IMAGES, HELPERS, _OUTPUT = "images", "helpers", "output"
@@ -226,6 +227,9 @@ class NodeCuts:
                 cut.thaw()
             case gang.Store():
                 return await self._write(cut, step)
+            case gang.Weigh():
+                await cut.store("", counting := CountingWriter(NullWriter(), {}))
+                self._tried = counting.sizes
 
     async def _write(self, cut: NodeCut, step: gang.Store) -> gang.NodeStored:
         site = site_to_write(self._store, step.copy_to)
