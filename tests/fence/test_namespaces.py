@@ -1,6 +1,7 @@
 """What the kernel itself lets a fenced process do, with none of Towline's libraries in it."""
 
 import asyncio
+import copy
 import os
 import socket
 import subprocess
@@ -10,6 +11,7 @@ import pytest
 from towline.embedded import describe_local
 from towline.pilot.fence import Fence
 from towline.pilot.run_directory import RunPath
+from towline.protocol.deployment import StoreConfig
 
 
 @pytest.fixture
@@ -30,7 +32,7 @@ async def fenced(tmp_path, monkeypatch):
         command = [*fence.entry, "/bin/sh", "-c", f"cd {tmp_path}; exec 2>&1; {script}"]
         return subprocess.run(command, pass_fds=fence.entry_fds, stdout=subprocess.PIPE, text=True).stdout
 
-    run.fence = fence
+    run.fence, run.home = fence, home
     yield run
     fence.close()
 
@@ -83,3 +85,33 @@ async def test_the_proxy_opens_a_path_as_the_job_would(fenced, tmp_path):
     directory = fenced.fence.open(bytes(tmp_path / "own"), os.O_RDONLY)
     assert not os.access("../account/.ssh/file", os.F_OK, dir_fd=directory)
     os.close(directory)
+
+
+async def test_places_that_become_private_are_hidden_from_a_job_that_runs(fenced, tmp_path):
+    home, fence = fenced.home, fenced.fence
+    for name in ("new/store", "new/results/ann", "new/results/bob", "new/open"):
+        (tmp_path / name).mkdir(parents=True)
+        (tmp_path / name / "file").write_text("content\n")
+    (tmp_path / "new/secret").write_text("content\n")
+    watching = asyncio.create_task(fence.keep_current())
+
+    async def until_it_reads(*names):
+        async with asyncio.timeout(120):
+            while (await asyncio.to_thread(fenced, "grep -rsl content new new/results/ann | sort -u")).split() != [
+                *names
+            ]:
+                assert not watching.done(), watching.exception()
+
+    edited = copy.deepcopy(home.deployment)
+    site = edited.sites["a"]
+    site.stores += [StoreConfig(address=f"unix:{name}", path=f"{tmp_path}/new/{name}") for name in ("store", "later")]
+    site.deliver_roots, site.hidden = [f"{tmp_path}/new/results/{{user}}"], [f"{tmp_path}/new/secret"]
+    home.deployment = edited
+    await until_it_reads("new/open/file", "new/results/ann/file")
+    assert fence.obstacle(f"{tmp_path}/new/results/bob/file")
+    assert not fence.obstacle(f"{tmp_path}/new/results/ann/file")
+    assert fenced("for d in own new/store new/results new/results/ann; do [ -w $d ] && echo $d; done") == "own\n"
+    (tmp_path / "new/open").rename(tmp_path / "new/later")
+    await until_it_reads("new/results/ann/file")
+    watching.cancel()
+    await asyncio.wait([watching])

@@ -103,7 +103,8 @@ class Submission:
             return ids
         only_holders = (site for each in datasets for _, sites in each.short_files for site in sites)
         preferred = list(dict.fromkeys([*only_holders, *members[0].spec.sites]))
-        self._plan = plan = await session.leader.call(BeginUpload(key=key, sites=preferred), UploadPlan)
+        begin = BeginUpload(key=key, sites=preferred, home=session.network.home.reported_path)
+        self._plan = plan = await session.leader.call(begin, UploadPlan)
         try:
             lists = [await self._store_files_of(each, plan, progress) for each in datasets]
             site, specs = await upload_to_any_site(

@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 from functools import cached_property
 from pathlib import Path
+from urllib.parse import quote
 
 import msgspec
 
@@ -21,12 +22,18 @@ class Home:
         self.credentials = self.path / "credentials"
         self.authority = self.credentials / "authority.crt"
         self.listen_instead: dict[str, str] = {}  # for a daemon in a batch job: what to bind for its own address
+        self.other_homes = frozenset[str]()  # for a proxy: the `reported_path` of each of the deployment's hosts
 
     @cached_property
     def deployment(self) -> Deployment:
         deployment = read_toml(self.file, Deployment)
         check_version(self.file, deployment.version, DEPLOYMENT_VERSION)
         return deployment
+
+    @property
+    def reported_path(self) -> str:
+        """For `other_homes` elsewhere. It is quoted, since a message can only hold valid text."""
+        return quote(bytes(self.path))
 
     def save(self, deployment: Deployment) -> None:
         self.path.mkdir(mode=0o700, parents=True, exist_ok=True)

@@ -21,6 +21,7 @@ class BeginUpload(Message):
 
     key: str
     sites: list[str] = []  # where the jobs may run
+    home: str = ""  # the sender's. An admin's is hidden from fenced jobs
 
 
 class UploadPlan(Record):

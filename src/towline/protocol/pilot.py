@@ -71,6 +71,7 @@ class Redeploy(Message):
     """Sent at each Join. A pilot lives for hours, in which sites and store servers may be added or moved."""
 
     deployment: bytes  # as JSON
+    homes: list[str] = []  # as in `SiteLease`. It is sent again when these change
 
 
 class Release(Message):

@@ -92,6 +92,7 @@ class SiteHello(Message):
     spent_until_at: float = 0.0  # likewise
     # Since pilots last ran before this agent began: see `host/sightings.py`.
     seen_ago_s: dict[PilotId, float] = {}
+    home: str = ""  # the path of the deployment's home on its host
 
 
 class Welcome(Record):
@@ -117,6 +118,7 @@ class SiteLease(Record):
     spent_slot_s: float = 0.0  # of that budget
     spent_until_at: float = 0.0  # the leader's Unix time, until which that sum counts the pilots that run
     records_id: str = ""  # see `coordinator/state/identity.py`
+    homes: list[str] = []  # of all the deployment's hosts, for fences to hide. Sites may share a file system
 
 
 class LimitsCheck(Record):

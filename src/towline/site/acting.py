@@ -65,6 +65,7 @@ class ActingAgent:
         self._links = itertools.count()
         self._leader: Channel | None = None
         self._hello: SiteHello | None = None
+        self._homes: list[str] = []  # of the last SiteLease
         self._cancelling: set[str] = set()
         self._cancel_turns = asyncio.Semaphore(_MAX_CANCELS_AT_ONCE)
         self._tasks: set[asyncio.Task[None]] = set()
@@ -91,7 +92,7 @@ class ActingAgent:
 
         def receive(channel: Channel, message: ev.ProxyMessage) -> NodeLease | None:
             if isinstance(message, Join):
-                channel.send(Redeploy(deployment=msgspec.json.encode(self._network.deployment)))
+                self._redeploy([channel])
             answer = self._handle(ev.FromProxy(number, message))
             if isinstance(answer, Refusal):
                 raise answer
@@ -103,6 +104,11 @@ class ActingAgent:
         finally:
             del self._proxies[number]
             self._handle(ev.ProxyHangUp(number))
+
+    def _redeploy(self, proxies: list[Channel]) -> None:
+        message = Redeploy(deployment=msgspec.json.encode(self._network.deployment), homes=self._homes)
+        for channel in proxies:
+            channel.send(message)
 
     def _handle(self, event: ev.Event) -> NodeLease | Refusal | None:
         """Returns the answer to a proxy's call."""
@@ -137,7 +143,8 @@ class ActingAgent:
                 if channel := self._proxies.get(instruction.link):
                     channel.send(instruction.message)
             case ev.Greet():
-                self._hello = msgspec.structs.replace(instruction.hello, address=self._address)
+                home = self._network.home.reported_path
+                self._hello = msgspec.structs.replace(instruction.hello, address=self._address, home=home)
             case ev.Tell():
                 self._log(instruction.news)
                 if self._leader:
@@ -237,6 +244,9 @@ class ActingAgent:
             leader.close(f"it did not renew the lease: {error!r}")
         else:
             if leader is self._leader:
+                if lease.homes != self._homes:
+                    self._homes = lease.homes
+                    self._redeploy(list(self._proxies.values()))
                 self._handle(ev.Renewal(lease))
 
     async def _watch_lifeline(self, tie: ev.TieLifeline) -> None:

@@ -13,6 +13,8 @@ from towline.protocol.base import Refusal
 from towline.protocol.identity import Identity
 from towline.scheduler.events import FencesNeeded
 
+_MOST_HOMES = 1000
+
 
 class Fencing:
     def __init__(self, context: Context, lifecycle: Lifecycle) -> None:
@@ -40,6 +42,11 @@ class Fencing:
                 " can ask `towline why`, or cancel them",
                 MOVING_BEHIND_FENCES,
             )
+
+    def note_homes(self, *paths: str) -> None:
+        """A home is never forgotten, since its data stays when its daemons have gone."""
+        new = sorted(set(paths).difference(self._meta.homes, [""]))
+        self._meta.homes = (self._meta.homes + new)[:_MOST_HOMES]
 
     def _note(self, person: str) -> None:
         self._meta.first_person = self._meta.first_person or person

@@ -47,10 +47,11 @@ class Meta(Record):
     other_ids: list[str] = []  # of lost records of this deployment, which some agents still remember
     halt: Halt | None = None  # while they are behind
     accepted_halts: list[str] = []  # the ids of the newest, for which no store need stay set aside
-    first_person: str = ""  # to have submitted. This and the next three are `fencing.py`'s
+    first_person: str = ""  # to have submitted. This and the next four are `fencing.py`'s
     is_shared: bool = False
     fenced_from_job: int = 0  # the first job that was submitted while jobs get a fence; 0 while they get none
     unfenced_epochs: dict[JobId, int] = {}  # of the jobs that had slots when that began
+    homes: list[str] = []  # as in `SiteLease`
 
 
 class IncarnationRecord(Record, omit_defaults=True):

@@ -21,7 +21,7 @@ from pathlib import Path
 from towline.host.descriptors import memfd_create
 from towline.host.home import Home
 from towline.pilot.directories import MEMORY_PATH, account_name
-from towline.pilot.fence.plan import Access, Plan, plan_for
+from towline.pilot.fence.plan import Access, Plan, make_users_folders, plan_for
 from towline.pilot.run_directory import RunPath
 from towline.protocol.jobs import WRITABLE_VARIABLE
 from towline.protocol.orders import Launch
@@ -33,6 +33,8 @@ _QUEUES = MEMORY_PATH / account_name() / "queues"
 _MARK = "fenced"  # in the run directory, for native/files/outside.c
 _OF_A_PROCESS = re.compile(rb"/proc/\d+(?=/)")
 _MAKE_WITHIN_S = 60.0
+_TICK_S = 0.25
+_MOST_TICKS_BETWEEN_LOOKS = 240
 
 
 def python_environment() -> dict[str, str]:
@@ -52,6 +54,9 @@ class NoFence:
         self, run_dir: RunPath, data_dir: Path, bundle: Path | None, network_dir: Path | None = None
     ) -> None:
         """Call it before any process starts. Raises OSError."""
+
+    async def keep_current(self) -> None:
+        """Hides the places that become private while the job runs. Raises OSError if it cannot."""
 
     def close(self) -> None:
         pass
@@ -96,6 +101,9 @@ class Fence(NoFence):
     def __init__(self, home: Home, site: str, user: str, kept_writable: list[str] | None = None) -> None:
         self._home, self._site, self._user, self._kept_writable = home, site, user, kept_writable
         self._plan = Plan()
+        self._laid = Plan()  # only the rules that have a mount. A place that did not exist yet has none
+        self._own: Mapping[Path, Access] = {}
+        self._planned_from = self._settings()
         self._fds: dict[str, int] = {}  # by the paths at which they were opened inside
 
     async def build(
@@ -107,12 +115,16 @@ class Fence(NoFence):
         await self.make(own | ({bundle: Access.READ} if bundle else {}))
 
     async def make(self, own: Mapping[Path, Access]) -> None:
-        self._plan = await asyncio.to_thread(plan_for, self._home, self._site, self._user, own, self._kept_writable)
+        self._own = own
+        await asyncio.to_thread(make_users_folders, self._home, self._site, self._user)
+        self._plan = await self._plan_anew()
+        changes = self._plan.changes()
+        self._laid.rules |= {path: Access(access) for path, access in changes}
         ours, theirs = socket.socketpair()
         with ours, theirs, open(memfd_create("plan"), "w+b", buffering=0) as plan:
-            plan.write(marshal.dumps((self._plan.changes(), self._plan.links, str(_QUEUES))))
+            plan.write(marshal.dumps((changes, self._plan.links, str(_QUEUES))))
             socket.send_fds(ours, [b"."], [plan.fileno()])
-            if problem := await asyncio.to_thread(_run_script, "make", theirs.fileno()):
+            if problem := await asyncio.to_thread(_run_script, ["make"], theirs.fileno()):
                 raise OSError(f"the job's fence could not be made: {problem}")
             paths, fds, _, _ = socket.recv_fds(ours, 4096, 16)
         for fd in fds:
@@ -121,6 +133,37 @@ class Fence(NoFence):
         self.entry_fds = [self._fds[path] for path in _NAMESPACES]
         self.entry = [*_SCRIPT, "enter", ",".join(map(str, self.entry_fds))]
         self.queues = self.on_node(bytes(_QUEUES))
+
+    def _settings(self) -> tuple[object, ...]:
+        return self._home.deployment, self._home.other_homes
+
+    async def _plan_anew(self) -> Plan:
+        self._planned_from = self._settings()
+        return await asyncio.to_thread(plan_for, self._home, self._site, self._user, self._own, self._kept_writable)
+
+    async def keep_current(self) -> None:
+        """A new place is often made a little after the edit that names it, so it looks more often after an edit."""
+        ticks = _MOST_TICKS_BETWEEN_LOOKS // 10
+        while True:
+            for _ in range(ticks):
+                await asyncio.sleep(_TICK_S)
+                if self._planned_from != self._settings():
+                    ticks = 0
+                    break
+            ticks = min(ticks + ticks // 4 + 1, _MOST_TICKS_BETWEEN_LOOKS)
+            await self.hide_new_places()
+
+    async def hide_new_places(self) -> None:
+        more = await asyncio.to_thread((await self._plan_anew()).beyond, self._laid)
+        if not (changes := more.changes()):
+            return
+        self._plan.add(more)  # first, or what is hidden would pass as absent for a moment
+        self._laid.add(more)
+        with open(memfd_create("plan"), "w+b", buffering=0) as plan:
+            plan.write(marshal.dumps((changes, more.links, closed := self._fds["closed"])))
+            words = ["cover", ",".join(map(str, self.entry_fds))]
+            if problem := await asyncio.to_thread(_run_script, words, plan.fileno(), [*self.entry_fds, closed]):
+                raise OSError(f"the job's fence could not hide a new private place: {problem}")
 
     def close(self) -> None:
         while self._fds:
@@ -191,12 +234,13 @@ def _is_link(name: bytes, directory: int) -> bool:
         return False
 
 
-def _run_script(action: str, stdin: int = subprocess.DEVNULL) -> str:
+def _run_script(words: list[str], stdin: int = subprocess.DEVNULL, fds: Sequence[int] = ()) -> str:
     """Returns what went wrong, if anything did. A session of its own keeps it from signals for the pilot's."""
     try:
         done = subprocess.run(
-            [*_SCRIPT, action],
+            [*_SCRIPT, *words],
             stdin=stdin,
+            pass_fds=fds,
             stderr=subprocess.PIPE,
             env=python_environment(),
             start_new_session=True,
@@ -217,4 +261,4 @@ def fence_for(home: Home, launch: Launch, node: int) -> NoFence:
 
 async def why_no_fence() -> str:
     """Empty if this node allows the namespaces."""
-    return await asyncio.to_thread(_run_script, "try")
+    return await asyncio.to_thread(_run_script, ["try"])

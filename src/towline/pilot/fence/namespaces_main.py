@@ -2,6 +2,7 @@
 
     try                  only finds out whether this node allows them. It touches none of its file systems
     make                 gets the plan through the socket that is descriptor 0, and answers with descriptors
+    cover FDS            hides more in the namespaces that these descriptors stand for. Descriptor 0 holds the plan
     enter FDS COMMAND    runs the command in the namespaces that these descriptors stand for, with no capabilities
 
 A failure is a line on stderr, and exit status 1.
@@ -49,13 +50,20 @@ def _make_place(path: str, *, is_directory: bool) -> None:
         os.mkdir(path, 0o111) if is_directory else os.mknod(path, stat.S_IFREG)
 
 
-def _lay_out(changes: list[tuple[str, str]], links: dict[str, str]) -> list[int]:
-    """Returns the covers, which are still writable."""
-    sources = {path: os.open(path, os.O_PATH) for path, access in changes if access in ("read", "write")}
-    covers = []
+def _open_sources(changes: list[tuple[str, str]]) -> dict[str, int]:
+    return {path: os.open(path, os.O_PATH) for path, access in changes if access in ("read", "write")}
+
+
+def _make_closed_file() -> int:
+    """One with no mode, to cover files with."""
     _mount("tmpfs", "/dev/shm", 0)
-    os.mknod("/dev/shm/closed", stat.S_IFREG)  # with no mode, to cover files with
-    closed = os.open("/dev/shm/closed", os.O_PATH)
+    os.mknod("/dev/shm/closed", stat.S_IFREG)
+    return os.open("/dev/shm/closed", os.O_PATH)
+
+
+def _lay_out(changes: list[tuple[str, str]], links: dict[str, str], sources: dict[str, int], closed: int) -> list[int]:
+    """Returns the covers, which are still writable."""
+    covers = []
     for path, access in changes:
         if path in sources:
             _make_place(path, is_directory=stat.S_ISDIR(os.fstat(sources[path]).st_mode))
@@ -69,11 +77,17 @@ def _lay_out(changes: list[tuple[str, str]], links: dict[str, str]) -> list[int]
             covers.append(os.open(path, os.O_PATH))
         elif os.path.exists(path):
             _mount(f"/proc/self/fd/{closed}", path, _BIND)
+            _mount("none", path, _REMOUNT | _BIND | _READ_ONLY)
     for path, text in links.items():
         if not os.path.lexists(path):
             _make_place(os.path.dirname(path), is_directory=True)
             os.symlink(text, path)
     return covers
+
+
+def _close_covers(covers: list[int]) -> None:
+    for fd in covers:  # the whole file system, so that a write gives EROFS and is reported, whatever the modes
+        _mount("none", f"/proc/self/fd/{fd}", _REMOUNT | _READ_ONLY)
 
 
 def _make_read_only(changes: list[tuple[str, str]]) -> None:
@@ -98,25 +112,36 @@ def make() -> None:
     (plan,) = socket.recv_fds(channel, 1, 1)[1]
     changes, links, queues = marshal.loads(os.pread(plan, os.fstat(plan).st_size, 0))
     _unshare()
-    covers = _lay_out(changes, links)
+    sources, closed = _open_sources(changes), _make_closed_file()
+    covers = _lay_out(changes, links, sources, closed)
     _make_place(queues, is_directory=True)
     if os.path.isdir("/proc/sys/fs/mqueue"):
         _mount("mqueue", queues, 0)
-    for cover in covers:  # the whole file system, so that a write gives EROFS and is reported, whatever the modes
-        _mount("none", f"/proc/self/fd/{cover}", _REMOUNT | _READ_ONLY)
+    _close_covers(covers)
     _make_read_only(changes)
     for needed in (sys.executable, os.__file__, __file__):
         os.close(os.open(needed, os.O_RDONLY))
     # A table in /proc/sysvipc shows the namespace of whoever opened it.
     tables = [f"/proc/sysvipc/{kind}" for kind in ("msg", "sem", "shm")]
     paths = ["/", *(f"/proc/self/ns/{kind}" for kind in _NAMESPACES), *filter(os.path.exists, tables)]
-    socket.send_fds(channel, [marshal.dumps(paths)], [os.open(path, os.O_RDONLY) for path in paths])
+    fds = {path: os.open(path, os.O_RDONLY) for path in paths} | {"closed": closed}
+    socket.send_fds(channel, [marshal.dumps(list(fds))], list(fds.values()))
 
 
-def enter(fds: list[int], command: list[str]) -> None:
+def _join(fds: list[int]) -> None:
     for fd in fds:
         _check(_libc.setns(fd, 0), "entering a namespace")
         os.close(fd)
+
+
+def cover(fds: list[int]) -> None:
+    changes, links, closed = marshal.loads(os.pread(0, os.fstat(0).st_size, 0))
+    _join(fds)
+    _close_covers(_lay_out(changes, links, _open_sources(changes), closed))
+
+
+def enter(fds: list[int], command: list[str]) -> None:
+    _join(fds)
     with open("/proc/sys/kernel/cap_last_cap") as last:
         for capability in range(int(last.read()) + 1):  # or root would get them all back at the next exec
             _check(_libc.prctl(_PR_CAPBSET_DROP, ctypes.c_ulong(capability), 0, 0, 0), "dropping a capability")
@@ -133,6 +158,8 @@ if __name__ == "__main__":
                 _mount("tmpfs", "/dev/shm", 0)
             case ["make"]:
                 make()
+            case ["cover", numbers]:
+                cover(list(map(int, numbers.split(","))))
             case ["enter", numbers, *words]:
                 enter(list(map(int, numbers.split(","))), words)
     except OSError as problem:

@@ -3,7 +3,6 @@
 import contextlib
 import enum
 import os
-import pwd
 import re
 import stat
 import sys
@@ -13,25 +12,15 @@ from pathlib import Path
 import towline
 from towline.host.home import Home
 from towline.host.mpich import library_dirs
+from towline.host.private_places import account_homes, keys_of_account, towlines_data, towlines_homes
 from towline.pilot.directories import MEMORY_PATH, account_name
 from towline.protocol.deployment import USER_FIELD
-from towline.protocol.software import KEYS_PATH
 from towline.store.tree import MAX_LINKS, is_within
 
 # These hold the sockets by which a process could have the queue, or a service of the account, run a command for it.
 _SERVICES = ("/run", "/var/run", "/var/spool", "/var/lib/munge", "/etc/munge")
 _NAME_SERVICES = ("/etc/resolv.conf", "/run/nscd", "/var/run/nscd", "/run/systemd/resolve", "/run/udev")
 _KERNELS_SETTINGS = ("/proc/sys", "/proc/sysrq-trigger", "/proc/irq", "/proc/bus", "/proc/fs")  # root may write them
-_TOWLINES_IN_A_HOME = (".towline", ".local/state/towline")
-_VARIABLES_THAT_NAME_KEYS = (
-    *("SSH_AUTH_SOCK", "KRB5CCNAME", "X509_USER_PROXY", "BEARER_TOKEN_FILE", "XDG_RUNTIME_DIR"),
-    *(
-        "AWS_SHARED_CREDENTIALS_FILE",
-        "AWS_CONFIG_FILE",
-        "AWS_WEB_IDENTITY_TOKEN_FILE",
-        "GOOGLE_APPLICATION_CREDENTIALS",
-    ),
-)
 _SEARCH_PATHS = ("PATH", "LD_LIBRARY_PATH", "PYTHONPATH")
 
 
@@ -46,6 +35,7 @@ class Access(enum.StrEnum):
 
 
 UNSEEN = (Access.HIDDEN, Access.SEALED)
+_SHOWN = (Access.READ, Access.WRITE)
 
 
 def _steps(path: str, *, follows: bool = True) -> Iterator[tuple[str, str | None]]:
@@ -137,37 +127,39 @@ class Plan:
 
         return sorted((path, access.value) for path, access in self.rules.items() if differs(path, access))
 
+    def beyond(self, laid: "Plan") -> "Plan":
+        """What this plan hides and that one shows, with the parts of it that both show."""
+        more = Plan()
+        for path, access in sorted(self.rules.items()):
+            if (present := laid.access(path)) not in _SHOWN:
+                continue
+            if access in UNSEEN and os.path.exists(path):
+                more.rules[path] = access
+            elif access in _SHOWN and more.access(path) in UNSEEN:
+                more.rules[path] = present
+        more.links = {place: text for place, text in self.links.items() if more.access(place) in UNSEEN}
+        more._ways = {place for place in self._ways if more.access(place) in UNSEEN}
+        return more
 
-def account_homes() -> set[str]:
-    homes = {os.path.expanduser("~")}
-    with contextlib.suppress(KeyError):
-        homes.add(pwd.getpwuid(os.getuid()).pw_dir)
-    return {os.path.realpath(home) for home in homes if home.startswith("/") and not is_within(home, "/usr")} - {"/"}
+    def add(self, more: "Plan") -> None:
+        """Takes in a result of `beyond`."""
+        kept = {path: access for path, access in self.rules.items() if access in UNSEEN or more.access(path) in _SHOWN}
+        self.rules = kept | more.rules
+        self._ways |= more._ways
 
 
-def _towlines_data(home: Home) -> Iterator[Path]:
+def _nodes_data(home: Home) -> Iterator[Path]:
     """Of all sites, since one machine or one file system may serve several."""
-    yield from (home.credentials, home.path / "logs", MEMORY_PATH / account_name())
-    yield from (home.resolve(each.path) for each in home.deployment.coordinators)
-    for site in home.deployment.sites.values():
-        yield from (home.resolve(path) for each in (site.agents, site.stores) for path in (one.path for one in each))
-        yield home.resolve(os.path.expandvars(site.node_path)) / account_name()
+    yield MEMORY_PATH / account_name()
+    for each in towlines_homes(home):
+        for site in home.deployment.sites.values():
+            yield each.resolve(os.path.expandvars(site.node_path)) / account_name()
 
 
 def _beside_other_pilots(home: Home, node_path: str) -> Iterator[Path]:
     """A variable in `node_path` may have another value in each pilot. This is the directory that holds them all."""
     if varying := re.match(r"[^$]*\$[^/]*", node_path):
         yield home.resolve(os.path.expandvars(varying[0])).parent
-
-
-def _keys(homes: Iterable[str]) -> Iterator[str | Path]:
-    for home in homes:
-        yield from (Path(home, name) for name in _TOWLINES_IN_A_HOME)
-    for directory in (*homes, *(f"{home}/.config" for home in homes), "/tmp"):
-        with contextlib.suppress(OSError):
-            yield from filter(KEYS_PATH.search, [f"{directory}/{name}" for name in os.listdir(directory)])
-    named = (os.environ.get(name, "").removeprefix("FILE:").removeprefix("DIR:") for name in _VARIABLES_THAT_NAME_KEYS)
-    yield from filter(os.path.isabs, named)
 
 
 def _accounts_devices() -> Iterator[str]:
@@ -192,29 +184,80 @@ def _software() -> Iterator[str | Path]:
         yield from filter(os.path.isabs, os.environ.get(name, "").split(":"))
 
 
+def _real(paths: Iterable[str | Path]) -> set[str]:
+    return {os.path.realpath(path) for path in paths}
+
+
+def _lies_in(path: str, places: Iterable[str]) -> bool:
+    return any(is_within(path, place) for place in places)
+
+
+def _linked_folders(holders: Iterable[str]) -> set[str]:
+    """Where the users' folders in these directories lead, if they are links."""
+    links = []
+    for holder in holders:
+        with contextlib.suppress(OSError), os.scandir(holder) as entries:
+            links += [entry.path for entry in entries if entry.is_symlink()]
+    software = _real(_software())  # a stray link must not take it from every job
+    return {real for real in _real(links) if not any(is_within(each, real) for each in software)}
+
+
+def _may_be_shown(folder: Path, holders: set[str], private: set[str]) -> bool:
+    """A user's folder may be a link to another disk, but not to a private place, or to another user's folder."""
+    if not os.path.islink(folder):
+        return True
+    real, homes = os.path.realpath(folder), account_homes()
+    if real == "/" or any(is_within(each, real) for each in (*private, *homes)):
+        return False
+    is_anothers = _lies_in(real, holders) and not _lies_in(real, (f"{each}/{folder.name}" for each in holders))
+    return not (is_anothers or _lies_in(real, private) or any(real.startswith(f"{home}/.") for home in homes))
+
+
+def make_users_folders(home: Home, site: str, user: str) -> None:
+    """A fence can show only what exists. A job that needs a folder which cannot be made is told that it is hidden."""
+    config = home.deployment.sites[site]
+    for listed in config.writable + [root for root in config.deliver_roots if root.endswith(USER_FIELD)]:
+        with contextlib.suppress(OSError):  # a root that is missing may be a file system that is not mounted
+            home.resolve(listed.replace(USER_FIELD, user)).mkdir(0o700, parents=listed in config.writable)
+
+
 def plan_for(home: Home, site: str, user: str, own: Mapping[Path, Access], kept_writable: list[str] | None) -> Plan:
     """`kept_writable` is given for a job from before the fence: what it names in TOWLINE_WRITABLE.
 
     Such a job must not fail half way. So it keeps those, and still reads the account's home and temporary directories.
     """
-    config, homes, plan = home.deployment.sites[site], account_homes(), Plan()
-    plan.hide([*_towlines_data(home), *_keys(homes), *_accounts_devices()], Access.SEALED)
-    plan.hide([home.path, *_SERVICES, *map(home.resolve, config.hidden), *_beside_other_pilots(home, config.node_path)])
-    if kept_writable is None:
-        plan.hide([*homes, "/tmp", "/var/tmp", os.environ.get("TMPDIR") or "/tmp"])
-    plan.hide([MEMORY_PATH, "/dev/pts", "/dev/mqueue"], Access.FRESH)
-    writable = [home.resolve(each.replace(USER_FIELD, user)) for each in config.writable]
-    for listed, path in zip(config.writable, writable, strict=True):
-        if listed.endswith(USER_FIELD):
-            plan.hide([path.parent])
-        with contextlib.suppress(OSError):  # a job that needs it is told that it may not write there
-            path.mkdir(mode=0o700, parents=True, exist_ok=True)
-    plan.hide(root.removesuffix(USER_FIELD) for each in home.deployment.sites.values() for root in each.deliver_roots)
-    plan.show(root.replace(USER_FIELD, user) for root in config.deliver_roots if root.endswith(USER_FIELD))
+    config, sites, plan = home.deployment.sites[site], home.deployment.sites.values(), Plan()
+    roots = [root for each in sites for root in each.deliver_roots]
+    holders = _real(home.resolve(path).parent for path in roots + config.writable if path.endswith(USER_FIELD))
+    private = _real([*_SERVICES, *(each.path for each in towlines_homes(home))])
+
+    def users_folders(paths: list[str]) -> list[Path]:
+        folders = (home.resolve(path.replace(USER_FIELD, user)) for path in paths if path.endswith(USER_FIELD))
+        return [folder for folder in folders if _may_be_shown(folder, holders, private)]
+
+    readable = [*map(home.resolve, config.readable), *users_folders(config.deliver_roots)]
+    writable = [home.resolve(path) for path in config.writable if not path.endswith(USER_FIELD)]
+    writable += users_folders(config.writable)
+    kept = []
     for named in map(Path, kept_writable or ()):  # the job may have yet to make it
-        writable += [each for each in (named, *named.parents[:-1]) if os.path.exists(each)][:1]
-    plan.show([*_NAME_SERVICES, *_KERNELS_SETTINGS, *_software(), *map(home.resolve, config.readable)])
-    plan.show(["/proc", *writable], Access.WRITE)
+        kept += [each for each in (named, *named.parents[:-1]) if os.path.exists(each)][:1]
+
+    plan.hide([*towlines_data(home), *_nodes_data(home), *keys_of_account(), *_accounts_devices()], Access.SEALED)
+    plan.hide([home.path, *_SERVICES, *holders, *_beside_other_pilots(home, config.node_path)])
+    plan.hide(_real(map(home.resolve, config.hidden)) - _real(kept_writable or ()))
+    plan.hide([MEMORY_PATH, "/dev/pts", "/dev/mqueue"], Access.FRESH)
+    shared_roots = _real(root for root in roots if not root.endswith(USER_FIELD))
+    homes, temporary = account_homes(), _real(["/tmp", "/var/tmp", os.environ.get("TMPDIR") or "/tmp"])
+    if kept_writable is None:
+        plan.hide(temporary | (homes - _real(readable)))
+    else:
+        shared_roots = {root for root in shared_roots if not _lies_in(root, homes | temporary)}
+    # These give way where the site lists the very same directory.
+    by_default = shared_roots | _linked_folders(holders) | private
+    plan.hide(by_default - _real([*readable, *writable, *kept]))
+
+    plan.show([*_NAME_SERVICES, *_KERNELS_SETTINGS, *_software(), *readable])
+    plan.show(["/proc", *writable, *kept], Access.WRITE)
     for path, access in own.items():
         plan.show([path], access, is_own=True)
     return plan

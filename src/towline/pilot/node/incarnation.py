@@ -344,6 +344,8 @@ class NodeIncarnation:
     async def _open_rank_processes(self) -> None:
         bundle = await self._unpack_bundle()
         await self.context.fence.build(self.context.run_dir, self.context.data_dir, bundle, self.context.network_dir)
+        if self.context.fence.is_up:
+            self._tasks.start(self.context.fence.keep_current())
         self._rank_processes = self.steps.processes = self.makers.rank_processes(
             self.context, self.files, self.steps.table, self._output, self._claim, bundle
         )

@@ -113,7 +113,9 @@ class Uplink:
     def _hear(self, _: Channel, message: NodeOrders | Redeploy | Release) -> None:
         if not isinstance(message, Redeploy):
             self._node.obey(message)
-        elif message.deployment != msgspec.json.encode(self._network.deployment):
+            return
+        self._network.home.other_homes |= set(message.homes)
+        if message.deployment != msgspec.json.encode(self._network.deployment):
             try:
                 deployment = msgspec.json.decode(message.deployment, type=Deployment)
             except (msgspec.DecodeError, UnicodeError, RecursionError) as error:

@@ -2,12 +2,16 @@
 
 import errno
 import os
+import re
 
+from towline.host.private_places import account_homes
 from towline.pilot.fence import NoFence
-from towline.pilot.fence.plan import Access, account_homes
+from towline.pilot.fence.plan import Access
 from towline.pilot.software.left_behind import Hidden, LeftBehind, is_of_the_machine
 from towline.protocol.looks import Use
-from towline.protocol.software import CACHES_FOLDER, KEYS_PATH, LOGIN_FILE
+from towline.protocol.software import CACHES_FOLDER, KEYS_PATH, LOGIN_FILE, SECRET_PATH
+
+_TOOLS_SETTING = re.compile(r"\.(gitconfig|config/git(/.*)?|(X|ICE)authority|conda/environments\.txt)")
 
 
 class HiddenPlaces:
@@ -42,7 +46,12 @@ class HiddenPlaces:
         return parent if lacks_parent else None
 
     def _is_the_accounts_setting(self, path: str) -> bool:
-        """Programs probe for such files, and do without. One in the submitter's own home may matter to the job."""
+        """Whether it is a secret, or a setting of the account's shell or tools, which programs do without.
+
+        Any other file may change the job's results. So may one of these, if it lies in the submitter's own home.
+        """
         name = next((path.removeprefix(f"{home}/") for home in self._homes if path.startswith(f"{home}/.")), "")
-        is_personal = self._left_behind.is_in_home(path) and not (LOGIN_FILE.fullmatch(name) or name == ".gitconfig")
-        return is_of_the_machine(path) or (bool(name) and not is_personal)
+        if is_of_the_machine(path) or LOGIN_FILE.fullmatch(name) or name == ".gitconfig":
+            return True
+        is_known = SECRET_PATH.search(f"/{name}") or _TOOLS_SETTING.fullmatch(name)
+        return bool(is_known) and not self._left_behind.is_in_home(path)

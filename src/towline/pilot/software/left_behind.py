@@ -85,8 +85,8 @@ class Hidden(NotBrought):
         CannotShow.__init__(
             self,
             f"the program looked for {_shown(path)}, which is hidden from jobs at {site}, since the deployment has "
-            f"several users. Submit it again with --bring {_shown(path)}, or have the operator list a directory above "
-            f"it in `readable` or `writable` under [sites.{site}] in deployment.toml.",
+            f"several users. Submit it again with --bring {_shown(path)}, or have the operator list it, or its "
+            f"directory, in `readable` or `writable` under [sites.{site}] in deployment.toml.",
         )
 
 

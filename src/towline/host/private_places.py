@@ -1,0 +1,57 @@
+"""The places on this host that no user may read or change: Towline's own data, and the account's keys."""
+
+import contextlib
+import os
+import pwd
+from collections.abc import Iterator
+from pathlib import Path
+from urllib.parse import unquote_to_bytes
+
+from towline.host.home import Home
+from towline.protocol.software import KEYS_PATH
+
+_TOWLINES_IN_A_HOME = (".towline", ".local/state/towline")
+_VARIABLES_THAT_NAME_KEYS = (
+    *("SSH_AUTH_SOCK", "KRB5CCNAME", "X509_USER_PROXY", "BEARER_TOKEN_FILE", "XDG_RUNTIME_DIR"),
+    *(
+        "AWS_SHARED_CREDENTIALS_FILE",
+        "AWS_CONFIG_FILE",
+        "AWS_WEB_IDENTITY_TOKEN_FILE",
+        "GOOGLE_APPLICATION_CREDENTIALS",
+    ),
+)
+
+
+def account_homes() -> set[str]:
+    homes = {os.path.expanduser("~")}
+    with contextlib.suppress(KeyError):
+        homes.add(pwd.getpwuid(os.getuid()).pw_dir)
+    usable = (home for home in homes if home.startswith("/") and not Path(home).is_relative_to("/usr"))
+    return set(map(os.path.realpath, usable)) - {"/"}
+
+
+def towlines_homes(home: Home) -> list[Home]:
+    """This one, and those of the deployment's other hosts that lie on a file system which this host has too."""
+    others = (Home(Path(os.fsdecode(unquote_to_bytes(path)))) for path in home.other_homes - {home.reported_path})
+    return [home, *(other for other in others if os.path.exists(other.file))]
+
+
+def towlines_data(home: Home) -> Iterator[Path]:
+    """Of all sites, since one machine or one file system may serve several."""
+    paths = [each.path for each in home.deployment.coordinators]
+    paths += [
+        one.path for site in home.deployment.sites.values() for some in (site.agents, site.stores) for one in some
+    ]
+    for each in towlines_homes(home):
+        yield from (each.credentials, each.path / "logs", *map(each.resolve, paths))
+
+
+def keys_of_account() -> Iterator[str | Path]:
+    homes = account_homes()
+    for home in homes:
+        yield from (Path(home, name) for name in _TOWLINES_IN_A_HOME)
+    for directory in (*homes, *(f"{home}/.config" for home in homes), "/tmp"):
+        with contextlib.suppress(OSError):
+            yield from filter(KEYS_PATH.search, [f"{directory}/{name}" for name in os.listdir(directory)])
+    named = (os.environ.get(name, "").removeprefix("FILE:").removeprefix("DIR:") for name in _VARIABLES_THAT_NAME_KEYS)
+    yield from filter(os.path.isabs, named)
