@@ -35,6 +35,7 @@ from towline.coordinator.state.tables import Tables
 from towline.coordinator.state.traffic import Traffic
 from towline.coordinator.state.user_requests import UserRequests
 from towline.coordinator.state.views import Views
+from towline.coordinator.state.withheld import WithheldOrders
 from towline.protocol.api import NOT_ABOUT_JOBS, AcceptLoss, BeginUpload, Branch, CheckStores, Request, Rerun, Submit
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.deployment import Deployment
@@ -83,6 +84,7 @@ class Coordinator:
         self._store_check = StoreCheck(context, replication, self._maintenance)
         self._lifecycle = Lifecycle(context, agents, replication, self._retention, self._maintenance)
         self.deliveries = self._lifecycle.deliveries
+        self._withheld = WithheldOrders(self._rollback, self._maintenance, self.deliveries)
         self._room = Room(context, replication, self._retention, self._lifecycle)
         incarnations = self._lifecycle.incarnations
         self._pilots = Pilots(context, incarnations.pilot_ended, incarnations.missing_pilots, incarnations.sick)
@@ -222,7 +224,7 @@ class Coordinator:
                 self._lifecycle.report(origin, "", report)
 
     def keep(self, site: str) -> Keep:
-        self._rollback.require_current()
+        self._rollback.require_trusted()
         return self._retention.keep(site)
 
     def collected(self, site: str, result: Collected | StoreError) -> None:
@@ -262,6 +264,7 @@ class Coordinator:
             return batch
         if is_tick := context.now_s >= self._ticked_s + self._tick_s:
             self._tick()
+        self._withheld.fail_overdue()
         self._maintenance.settle()
         self._unfinished = self._submissions.settle() | self._lifecycle.take_turn()
         self._lifecycle.settle()
@@ -270,7 +273,9 @@ class Coordinator:
         for plan in self._decide(is_tick=is_tick):
             self._follow(plan)
         self._lifecycle.settle()
-        return context.seal()
+        batch = context.seal()
+        batch.instructions = self._withheld.screen(batch.instructions)
+        return batch
 
     def _decide(self, *, is_tick: bool) -> list[plans.Instruction]:
         context, scheduler = self.context, self.context.scheduler

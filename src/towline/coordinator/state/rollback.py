@@ -9,6 +9,8 @@ the coordinator stores the fact and does nothing more, in this term or a later o
 - Such a commit may hold an epoch that is still leased. So until every agent has shown that it knows of none, or a lease
   has passed, only unbroken leases are renewed. An incarnation that has one can have no successor.
 - Until the agents have had their say, no user hears of jobs: an id that is given out now might be another job's.
+- Nor is anything deleted or delivered: see `withheld.py`. Users are served after a lease in any case, but time alone
+  never shows that records are current. So that wait counts only from when the first agent has been heard.
 - A store or an agent that remembers other records is refused, and its evidence is not about these. But records that
   have no id yet, or drew it without asking that agent, cannot claim to be the deployment's, so they halt. New
   ones do not halt for a store that nothing ties to this deployment, since accepting that loss would delete its data.
@@ -48,7 +50,7 @@ class RollbackRecovery:
         self._unchecked = set(self._unheard)  # sites that have not shown yet what they were promised
         self._is_vouched_for = not meta.revision  # the stores refuse empty records that are not the first
         self._listens_until_s = math.inf
-        self._has_met_an_agent = False
+        self._first_hello_s = math.inf
         self._may_be_an_old_backup = meta.next_job > 1 and not meta.id
         self._has_announced_halt = False
         self._stores_halts: set[str] = set()  # for which stores have said in this term that they are set aside
@@ -83,10 +85,32 @@ class RollbackRecovery:
     def _awaits_agents(self) -> bool:
         return bool(self._unchecked) and not self._is_vouched_for and self._context.now_s <= self._listens_until_s
 
+    @property
+    def _has_met_an_agent(self) -> bool:
+        return self._first_hello_s < math.inf
+
+    @property
+    def is_trusted(self) -> bool:
+        """Whether data may be deleted or overwritten on the word of these records, unless they have halted."""
+        until_s = max(self._listens_until_s, self._first_hello_s + self._context.timing.lease_s)
+        return self._is_vouched_for or not self._unchecked or self._context.now_s > until_s
+
+    @property
+    def has_waited_in_vain(self) -> bool:
+        return not (self.is_trusted or self._awaits_agents or self._has_met_an_agent)
+
+    @property
+    def wait(self) -> str:
+        return f"waits to hear from {', '.join(sorted(self._unchecked))} whether its records are current"
+
     def require_checked(self) -> None:
         if self._awaits_agents:
-            sites = ", ".join(sorted(self._unchecked))
-            raise Refusal(f"it waits to hear from {sites} whether its records are current", "not_leader")
+            raise Refusal(f"it {self.wait}", "not_leader")
+
+    def require_trusted(self) -> None:
+        self.require_current()
+        if not self.is_trusted:
+            raise Refusal(f"it {self.wait}", "not_leader")
 
     def settle(self) -> None:
         """For each batch while it has not halted."""
@@ -106,7 +130,7 @@ class RollbackRecovery:
     def check_agent(self, site: str, hello: SiteHello) -> None:
         jobs = self._context.tables.jobs
         self._check_id(f"the agent at {site}", hello.records_id, site)
-        self._has_met_an_agent = True
+        self._first_hello_s = min(self._first_hello_s, self._context.now_s)
         if hello.heard_all:
             self._unheard.discard(site)
         # Promises of this term must not make up for lost ones, and a site hears of none before its first hello.
