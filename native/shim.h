@@ -34,7 +34,9 @@ const char *shim_run_dir(void);
 const char *shim_world_dir(void); /* the same for the files and sockets of its MPI world */
 /* While this is on, the thread's CLOCK_REALTIME reads as CLOCK_MONOTONIC, which leaves out the time of a move. */
 void shim_steady_wall_clock(int is_steady);
-/* Returns once the lease is good. Call it before delivering a message or changing a file. */
+/* No message may be delivered, and no file changed, without a lease. */
+int shim_has_lease(void);
+/* Not between shim_enter and shim_leave: nodes that have no lease must still be able to save their job. */
 void shim_await_lease(void);
 
 /* After a restore the program knows processes by other ids than this kernel does. For a call on /proc, in its *at form,

@@ -133,6 +133,8 @@ long run(struct call *call, long (*handler)(struct call *)) {
         if (result == WAIT && interruptions != shim_interruptions()) return -EINTR;
         if (result == WAIT)
             call->waits++, sleep_ns(wait_ns = wait_ns < LONGEST_WAIT_NS ? 2 * wait_ns : wait_ns);
+        else if (result == NO_LEASE)
+            shim_await_lease();
         else if (result != ASK && result != AGAIN)
             return result;
     }
@@ -161,8 +163,7 @@ long consent_for_path(struct call *call, struct request request, int at, const c
 long prepare_change(struct call *call) {
     if (call->held[0]) return 0;
     if (file_table->log_head - file_table->log_tail > WAIT_ABOVE_BYTES) return need(call, (struct request){DRAIN});
-    shim_await_lease();
-    return 0;
+    return shim_has_lease() ? 0 : NO_LEASE;
 }
 
 long hold_token(struct call *call, uint64_t token) {

@@ -25,6 +25,7 @@ enum {
     ASK, /* send `request` to the proxy, then try again */
     AGAIN,
     NEEDS_MAPPING, /* a call that `is_unmapped` has done nothing, since its path may lead elsewhere once mapped */
+    NO_LEASE, /* wait for one where a cut can be taken, then try again. Unlike WAIT, no signal ends this */
     WAIT /* sleep a little, then try again */
 };
 

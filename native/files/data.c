@@ -217,7 +217,7 @@ __attribute__((noinline)) long change_by_fd(struct call *call, int kind, int64_t
         return change_by_path(call, kind, fd, "", AT_EMPTY_PATH, -1);
     if (!entry) {
         if (!S_ISREG(status.st_mode) || !status.st_nlink) return PASS;
-        shim_await_lease();
+        if (!shim_has_lease()) return NO_LEASE;
         if (is_writable_outside(&status)) return PASS;
         return consent_for_path(call, (struct request){WRITE_OUTSIDE}, fd, "") ?: PASS;
     }

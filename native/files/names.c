@@ -216,7 +216,7 @@ long on_link(struct call *call) {
     struct stat status;
     int flags = (a[4] & AT_EMPTY_PATH) | (a[4] & AT_SYMLINK_FOLLOW ? 0 : AT_SYMLINK_NOFOLLOW);
     long result = locate(call, a[2], (char *)a[3], &new);
-    if (result == PASS || result == ASK) return result;
+    if (result == PASS || result == ASK || result == NO_LEASE) return result;
     if ((result = SYS(newfstatat, a[0], a[1], &status, flags) ?: result)) return result;
     if (new.status.st_mode) return -EEXIST;
     if (new.parent && (result = require_name(call, new.parent, new.name, 0))) return result;

@@ -21,10 +21,12 @@ const char *shim_run_dir(void) { return RUN_DIR; }
 int shim_world(void) { return world; }
 const char *shim_world_dir(void) { return world_dir; }
 
+int shim_has_lease(void) { return !page || host_ns(CLOCK_BOOTTIME) < page->lease_until_ns; }
+
 /* The naps grow, since hundreds of waiting processes could otherwise take the core from the proxy that they wait
  * for. */
 void shim_await_lease(void) {
-    for (long nap_ns = FIRST_NAP_NS; page && host_ns(CLOCK_BOOTTIME) >= page->lease_until_ns;) {
+    for (long nap_ns = FIRST_NAP_NS; !shim_has_lease();) {
         SYS(nanosleep, &((struct timespec){0, nap_ns}));
         if (nap_ns < LONGEST_NAP_NS) nap_ns *= 2;
     }

@@ -4,7 +4,7 @@ import pytest
 
 from tests.support.halo import halo_job
 from tests.support.lab import site, start_lab, trace, wait_until  # noqa: F401
-from towline.client import Client
+from towline.client import Client, Job
 from towline.protocol.deployment import Timing
 
 
@@ -49,9 +49,7 @@ def test_a_suspended_rank_restarts_its_job_from_its_checkpoint(running):
     assert any(line.kind == "stopped" and "suspended" in line.text for line in client.story(name))
 
 
-@pytest.mark.parametrize("daemon", ["coordinator-kestrel-0", "agent-kestrel-0"])
-def test_nodes_with_no_lease_save_themselves_on_a_notice(running, daemon):
-    lab, client, name = running
+def preempt_without_a_lease(lab, daemon):
     pilots = [pilot.id for pilot in lab.busy("kestrel")]
     lab.fault("kill", daemon=daemon)
     lapsed_s = lab.state().now_s + 4
@@ -60,5 +58,24 @@ def test_nodes_with_no_lease_save_themselves_on_a_notice(running, daemon):
         lab.preempt(pilot)
     wait_until(lambda: all(each.state == "ended" for each in lab.state().pilots if each.id in pilots))
     lab.heal()
+
+
+@pytest.mark.parametrize("daemon", ["coordinator-kestrel-0", "agent-kestrel-0"])
+def test_nodes_with_no_lease_save_themselves_on_a_notice(running, daemon):
+    lab, client, name = running
+    preempt_without_a_lease(lab, daemon)
     assert next_incarnation(client, name).resumed_from == 2
     assert "saved itself" in [line.kind for line in client.story(name)]
+
+
+def test_ranks_that_wait_for_a_lease_to_change_a_file_are_saved_too(start_lab, tmp_path):  # noqa: F811
+    lab = start_lab(trace(site("kestrel", notice_s=12), site("marlin")), timing=Timing(lease_s=4, patience_s=8))
+    changes = ["echo step >> log", "echo step >&3", "ln -f log link", "touch log"]
+    script = "exec 3> log; " + "".join(f"while sleep 0.2; do {change}; done & " for change in changes) + "wait"
+    (inputs := tmp_path / "in").mkdir()
+    job = Job(command=["bash", "-c", script], ranks=1, input=str(inputs), sites=["kestrel"], checkpoint_every="1h")
+    with Client(lab.home) as client:
+        [name] = client.submit(job)
+        wait_until(lambda: client.status(name).state == "running")
+        preempt_without_a_lease(lab, "coordinator-kestrel-0")
+        assert next_incarnation(client, name).resumed_from == 1
