@@ -19,4 +19,4 @@ The coordinator records the order as if it had given it, so no rule about counti
 ## How the word arrives
 
 An agent keeps reports, so with only the coordinator away nothing more was needed. With the agent away the report died with the proxy. It is now also left with two store servers, which add it to their answer to the leader's probe.
-They keep it in memory only: losing it takes a third fault, and costs what this used to cost. A finished job's report goes the same way.
+At first they kept it in memory only, and a reboot [lost it](bugs/self-saved-cut-is-forgotten-at-a-restart.md). A finished job's report goes the same way.

@@ -9,8 +9,8 @@ AWAY = {"coordinator": ["coordinator_crash"], "agent": ["agent_crash"], "link": 
 AWAY["both"] = AWAY["coordinator"] + AWAY["agent"]
 
 
-def running_job(**settings):
-    scene = Scene(sites="ab", compute="b", max_nodes_per_pilot=1, **settings)
+def running_job(sites="ab", **settings):
+    scene = Scene(sites, compute="b", max_nodes_per_pilot=1, **settings)
     job = scene.submit(ranks=4, steps=400, checkpoint_every_s=1000)
     scene.until(lambda: scene.gangs and scene.gangs[0].steps >= 20)
     return scene, job
@@ -89,3 +89,28 @@ def test_a_rank_that_will_not_park_restarts_its_job_from_its_checkpoint_and_uses
     scene.settle()
     record = scene.record(job)
     assert (record.outcome, record.retries_used, record.incarnations[1].resumed_from) == ("completed", 0, 1)
+
+
+def preempt_without_coordinator(scene):
+    scene.faults.strike("coordinator_crash", "b", 150)
+    scene.queues["b"].preempt(scene.queues["b"].running[0], "preempted", 3 * TIMING.lease_s)
+
+
+@pytest.mark.parametrize("fault", ["storage_full", "storage_down"])
+def test_the_nodes_save_their_job_at_another_site_if_their_own_store_is_unfit(fault):
+    scene, job = running_job("abc")
+    preempt_without_coordinator(scene)
+    scene.faults.strike(fault, "b", 140)
+    scene.faults.strike("agent_crash", "b", 140)
+    assert steps_lost(scene, job) == 0 and "saved itself" in scene.story(job)
+
+
+def test_their_cut_outlasts_a_restart_of_the_sites_daemons():
+    scene, job = running_job()
+    preempt_without_coordinator(scene)
+    scene.wait(4 * TIMING.lease_s)
+    scene.kill_pilots()
+    scene.faults.strike("agent_crash", "b", 5)
+    for server in scene.stores.servers["b"]:
+        server.stop(5)
+    assert steps_lost(scene, job) == 0 and "saved itself" in scene.story(job)

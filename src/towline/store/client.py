@@ -131,6 +131,9 @@ class StoreClient:
             raise StoreError("no site of this deployment has a store", "invalid")
         return sites[0]
 
+    def sites_by_distance(self) -> list[str]:
+        return list(self._fleet.search_order())
+
     def writer(
         self, site: str, hold: Hold, copy_to: Sequence[str] = (), urgency: Urgency = Urgency.RESTART
     ) -> SiteWriter:
@@ -192,7 +195,7 @@ class StoreClient:
         return not any(server.is_suspect() for server in servers)
 
     async def leave_report(self, report: CutStored | Exited) -> bool:
-        """Whether a server of the nearest site has taken it."""
+        """Whether a server has taken it: one of the nearest site that answers."""
 
         async def leave(server: Server) -> bool:
             with contextlib.suppress(StoreError):
@@ -200,7 +203,10 @@ class StoreClient:
                 return True
             return False
 
-        return any(await asyncio.gather(*map(leave, self._fleet.ranked(self.nearest_site(), report.root or "")[:2])))
+        for site in self._fleet.search_order():
+            if any(await asyncio.gather(*map(leave, self._fleet.ranked(site, report.root or "")[:2]))):
+                return True
+        return False
 
     async def any_answers(self, site: str) -> bool:
         """Whether some store server of the site is within reach. They are asked in turn."""

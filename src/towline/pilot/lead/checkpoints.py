@@ -83,10 +83,11 @@ class Checkpoints:
         """Whether a cut that leaves the ranks parked is due, under way or stored."""
         return self._awaits_unpark or bool((order := self._waiting()) and order.stay_parked)
 
-    def cut_unasked(self) -> None:
+    def cut_unasked(self, site: str | None = None) -> None:
         """It drops no delivered file, since only the coordinator knows which may go."""
         self._unasked = max(self._ordered.cut if self._ordered else 0, self._unparked) + 1
         order = TakeCut(incarnation=self._incarnation, cut=self._unasked, stay_parked=True, urgency=Urgency.RESCUE)
+        order.copy_to = [site] if site else []
         if terms := self._cutter.deliveries.terms:
             order.delivery = replace(terms, delivered=None)
         self.order(order)

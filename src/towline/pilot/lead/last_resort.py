@@ -2,6 +2,8 @@
 
 The lead then takes the next cut *unasked*, and leaves the ranks parked. It counts under the same rules as any other,
 once the coordinator has heard of it. As the agent may be the one that is away, the report is also left with a store.
+
+The cut goes to the nearest site that answers. If it finds no room there, it is taken again at once for the next site.
 """
 
 import asyncio
@@ -11,7 +13,7 @@ from towline.pilot.lead.checkpoints import Checkpoints
 from towline.pilot.lead.gang import Gang
 from towline.protocol.gang import NodeState
 from towline.protocol.intervals import doubled
-from towline.protocol.orders import CutStored, Exited, Report
+from towline.protocol.orders import CutFailed, CutStored, Exited, Report
 from towline.store.client import StoreClient
 
 
@@ -19,11 +21,14 @@ class LastResort:
     def __init__(self, store: StoreClient, report: Callable[[Report], None]) -> None:
         self._store, self._report = store, report
         self._not_left: CutStored | Exited | None = None
+        self._tries_without_room = 0
 
     def report(self, report: Report) -> None:
         """All of the lead's reports pass through here."""
         if isinstance(report, CutStored | Exited):
             self._not_left = report
+        elif isinstance(report, CutFailed) and report.unasked and report.cause.no_room:
+            self._tries_without_room += 1
         self._report(report)
 
     async def watch(self, nodes: Gang, states: Sequence[NodeState], checkpoints: Checkpoints) -> None:
@@ -33,13 +38,19 @@ class LastResort:
             await asyncio.sleep(look_s)
             if not any(state.must_save for state in states):
                 look_s, tries, rest_s = timing.heartbeat_s, 0, 0.0
+                self._tries_without_room = 0
                 continue
             look_s = timing.heartbeat_s / 8
             if (report := self._not_left) and await self._store.leave_report(report) and report is self._not_left:
                 self._not_left = None
             rest_s -= look_s
+            sites = self._store.sites_by_distance()
+            has_untried_site = tries == self._tries_without_room < len(sites)
             if checkpoints.is_saving:  # orders may come back a moment before the lease does
                 rest_s = doubled(timing.first_unasked_cut_rest_s, max(tries - 1, 0), timing.patience_s)
-            elif rest_s <= 0 and not nodes.own.branch.silence.is_any_unheard:
-                checkpoints.cut_unasked()
-                tries += 1
+            elif (rest_s <= 0 or has_untried_site) and not nodes.own.branch.silence.is_any_unheard:
+                turn = self._tries_without_room % len(sites)
+                site = (await self._store.answering_first([*sites[turn:], *sites[: turn + 1]]))[0]
+                if not checkpoints.is_saving:
+                    checkpoints.cut_unasked(None if site == sites[0] else site)
+                    tries += 1

@@ -144,7 +144,7 @@ class Requests:
         self._retrying: asyncio.Task[None] | None = None
         self._windows: dict[object, Window] = defaultdict(lambda: Window(_TRANSFERS_AT_ONCE))
         self._windows[Put, self._site] = Window(_TRANSFERS_AT_ONCE, _PUT_DELAY_S)
-        self._left_reports = LeftReports(fleet.network.deployment.timing.patience_s)
+        self._left_reports = LeftReports(store.index, fleet.network.deployment.timing.patience_s)
         self._first_seen = FirstSeen()
         self._file_system = RightOfWay()
         fleet.servers(self._site)[int(identity.name)].shortcut = self._shortcut
@@ -285,7 +285,7 @@ class Requests:
                 await uninterrupted(self._store.packs.drop(request))
                 return None
             case LeaveReport():
-                self._left_reports.keep(peer.site, request.report)
+                await self._left_reports.keep(peer.site, request.report)
                 return None
             case WatchTurn():
                 return await self._file_system.watch(request.urgency, request.is_paused)
@@ -358,7 +358,7 @@ class Requests:
                     return replace(usage, foreign_id=self._fence.owner_id, is_stranger=self._fence.is_stranger)
                 if halt := halt_id(self._store.index):
                     return Usage(full=True, failing=True, problem=f"{self._name}: {SET_ASIDE}", halts=[halt])
-                reports = self._left_reports.for_leader(request.leader.term) if request.leader else []
+                reports = await self._left_reports.for_leader(request.leader.term) if request.leader else []
                 return replace(await self._usage(), left_reports=reports)
             case _:
                 assert_never(request)
