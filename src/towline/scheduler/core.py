@@ -186,6 +186,11 @@ class Scheduler:
         known = self.state.jobs.get(job)
         return explain.why(self.state, known) if known else []
 
+    def why_to_leave(self, job: JobId) -> str | None:
+        """For a job with `--checkpoint files`, which the scheduler cannot cut: why it should stop at its next cut."""
+        known = self.state.jobs.get(job)
+        return moves.why_to_leave(known.gang) if known and known.gang else None
+
     def pilot_reason(self, now_s: float, pilot: PilotId) -> str:
         """Why the pilot is held."""
         self.state.advance(now_s)

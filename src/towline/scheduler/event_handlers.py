@@ -449,7 +449,7 @@ class EventHandlers:
             if gang is not job.gang:
                 state.drop_claim(job)
             elif job.cuts.are_possible:
-                state.depart(job, f"pilot {pilot.id} at {pilot.site.name} was given notice")
+                state.depart(job, moves.why_warned(pilot))
                 moves.retire_aged_pilots(state, job)
 
     def _refused(self, site: Site, reason: str) -> None:

@@ -5,7 +5,7 @@ import math
 from towline.scheduler import baselines, bottlenecks, costs, queue, reservations, sharing
 from towline.scheduler.fit import Room
 from towline.scheduler.jobs import Gang, Job
-from towline.scheduler.moves import stranded_at_s
+from towline.scheduler.moves import stranded_at_s, why_to_leave
 from towline.scheduler.placement import spans_from_s
 from towline.scheduler.processors import Processors, may_suit
 from towline.scheduler.sick import why_useless
@@ -182,9 +182,13 @@ def _why_running(state: State, job: Job) -> list[str]:
     lines += [f"Pilot {pilot.id} has fallen silent." for pilot in gang.pilots if pilot in state.silent]
     if job.departure:
         lines.append(f"It is being checkpointed and moved because {job.departure.why}.")
+    elif (why := why_to_leave(gang)) and (job.cuts.are_possible or job.spec.uncut_s is not None):
+        lines.append(f"It will move as soon as a new checkpoint can count, because {why}.")
     elif job.stay.leave_at_s < math.inf:
         lines.append(f"It will move in about {duration(job.stay.leave_at_s - now_s)}, ahead of a wall limit.")
-    if not job.cuts.are_possible:
+    if job.spec.uncut_s is not None:
+        lines.append("It is saved only between its steps, so a step starts again if it loses a pilot.")
+    elif not job.cuts.are_possible:
         lines.append("It cannot be checkpointed, so it starts again if it loses a pilot.")
     elif job.legs.will_cut_at_boundary:
         lines.append(f"It is cut and moved between its steps, which take up to {duration(max(job.legs.lengths_s))}.")

@@ -71,6 +71,7 @@ class Departure:
     why: str
     optional: bool
     is_last_chance: bool = False  # its pilots end as soon as its cut can be stored
+    has_deadline: bool = True  # see `drains.py`
 
 
 @dataclass(eq=False, slots=True)
@@ -192,6 +193,7 @@ class Cuts:
     tries_without_room: int = 0  # departures that were called off for it, since a cut last had room
     measured_after_s: list[float] = field(default_factory=list)  # `last_cut_s`, when the next was brought forward
     are_possible: bool = True
+    no_drain_before_s: float = -math.inf
 
     @property
     def stored(self) -> list[Cut]:

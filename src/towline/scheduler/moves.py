@@ -2,7 +2,7 @@
 
 import math
 
-from towline.scheduler import aiming, baselines, costs, legs, queue, reservations, turns
+from towline.scheduler import aiming, baselines, costs, drains, legs, queue, reservations, turns
 from towline.scheduler.fit import Room
 from towline.scheduler.jobs import Claim, Gang, Job
 from towline.scheduler.placement import MOVES_AT_ONCE, busy_sites
@@ -45,10 +45,27 @@ def leave_closed_sites(state: State) -> None:
         for job in list(site.jobs):
             if not site.reachable:
                 _leave_silent_site(state, job, site)
+            elif job.cuts.are_possible and not site.over_budget:
+                drains.leave(state, job, _why_closed(site))
             elif job.cuts.are_possible and stop_at_s > state.now_s + CLOCK_GRAIN_S:
-                state.depart(job, f"{site.name} {'is being drained' if site.drained else 'has spent its budget'}")
+                state.depart(job, _why_closed(site))
             elif site.over_budget and job.phase != "stopping":
                 state.stop(job, f"{site.name} has spent its budget")
+
+
+def _why_closed(site: Site) -> str:
+    return f"{site.name} {'is being drained' if site.drained else 'has spent its budget'}"
+
+
+def why_warned(pilot: Pilot) -> str:
+    return f"pilot {pilot.id} at {pilot.site.name} was given notice"
+
+
+def why_to_leave(gang: Gang) -> str | None:
+    """Why a job that is saved only between its steps should begin no further step on this gang."""
+    reasons = [_why_closed(site) for site in gang.sites if site.drained or site.over_budget]
+    reasons += [why_warned(pilot) for pilot in gang.pilots if pilot.warned]
+    return next(iter(reasons), None)
 
 
 def _can_pay_for_no_job(state: State, site: Site) -> bool:

@@ -9,7 +9,7 @@ from towline.protocol.deployment import LinkConfig, SiteConfig, Timing
 from towline.scheduler import costs
 from towline.scheduler.backlog import Backlog
 from towline.scheduler.instructions import Instruction, PrepareJob, ReleasePilot, StopJob
-from towline.scheduler.jobs import Claim, Departure, Gang, Job, User
+from towline.scheduler.jobs import Claim, Cut, Departure, Gang, Job, User
 from towline.scheduler.sites import GUESSED_RTT_S, Link, Node, Pilot, Site
 
 RELEASED_IDS_KEPT = 20_000
@@ -46,6 +46,7 @@ class State:
         self.claiming: dict[Job, None] = {}
         self.departing: dict[Job, None] = {}
         self.cutting: dict[Job, None] = {}
+        self.parked: dict[Job, Cut] = {}  # to be stopped once that cut counts
         self.to_measure: list[Job] = []  # see `fits_or_measure`
         self.uncopied: dict[Job, None] = {}  # stopped, with a cut that must count before they restart
         self.slowed: dict[Job, str] = {}  # as in `JobSlowed`
@@ -128,7 +129,7 @@ class State:
 
     def set_pace(self, job: Job) -> None:
         """Notes how fast the job's run time now passes."""
-        progress, cut = job.progress, job.cuts.writing
+        progress, cut = job.progress, job.cuts.writing or self.parked.get(job)
         progress.base_s, progress.at_s, progress.speed = job.done_s(self.now_s), self.now_s, 0.0
         if job.phase == "running" and job.gang and not progress.stalled and not (cut and cut.parked):
             progress.speed = all(site.reachable for site in job.gang.sites) / costs.slowdown(job, job.gang.sites)
@@ -234,7 +235,7 @@ class State:
             job.claim = None
             self.refile(job)
 
-    def depart(self, job: Job, why: str, optional: bool = False) -> None:
+    def depart(self, job: Job, why: str, optional: bool = False, *, has_deadline: bool = True) -> None:
         """A job that is starting has no work to save, unless an outage since its launch may have hidden its start."""
         sites = job.gang.sites if job.gang else ()
         if job.phase == "starting" and all(site.silent_since_s <= job.stay.placed_s for site in sites):
@@ -242,9 +243,11 @@ class State:
         elif job.phase in ("starting", "running") and (not job.departure or (job.departure.optional and not optional)):
             if job.departure is None:
                 job.wait.since_s = self.now_s
-            job.departure = Departure(why, optional)
+            job.departure = Departure(why, optional, has_deadline=has_deadline)
             self.changed = True
             self.refile(job)
+        elif job.departure and has_deadline and not optional:
+            job.departure.has_deadline = True
 
     def call_off_departure(self, job: Job) -> None:
         job.departure = None

@@ -60,11 +60,11 @@ class Checkpoints:
         ):
             self._asked[job.id] = _Request(job.epoch, cut, order.request)
 
-    def ask_for_user(self, job: Job, *, for_event: bool = False) -> None:
+    def ask_for_user(self, job: Job, *, for_event: bool = False, to_leave: bool = False) -> None:
         """Orders a cut of running ranks that a user waits for. The scheduler hears of it only once it is stored."""
         if (overtaken := self._asked.pop(job.id, None)) and overtaken.epoch == job.epoch:
             self._context.tell(news.CutFailed(job=job.id, request=overtaken.id))
-        self._order_cut(job, events.CutAsked([], Urgency.MOVE, stay_parked=for_event, for_event=for_event))
+        self._order_cut(job, events.CutAsked([], Urgency.MOVE, stay_parked=for_event or to_leave, for_event=for_event))
 
     def _order_cut(self, job: Job, event: events.CutAsked) -> int | None:
         if not self._context.apply(job, event):

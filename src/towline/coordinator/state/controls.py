@@ -4,6 +4,9 @@ A request for a checkpoint is noted as the number of a cut. That cut or any late
 
 A hold is a checkpoint with the ranks left parked. They are stopped once it counts, unless the scheduler needs their
 slots sooner.
+
+The scheduler cannot cut a job with `--checkpoint files`. So such a job leaves a closed site, or a pilot under notice,
+in the same way: its next checkpoint leaves it parked. If that cannot count, the job goes on where it is.
 """
 
 from towline.coordinator.state.checkpoints import Checkpoints
@@ -11,7 +14,7 @@ from towline.coordinator.state.context import Context
 from towline.coordinator.state.incarnations import Incarnations
 from towline.coordinator.state.machine import events
 from towline.coordinator.state.records import Job
-from towline.protocol.stops import StoppedForHold, TimeUp
+from towline.protocol.stops import Displaced, StoppedForHold, TimeUp
 from towline.protocol.transfers import Urgency
 from towline.scheduler.events import PriorityChanged
 
@@ -44,6 +47,22 @@ class Controls:
             self._pursue_save(job)
         elif job.held_by:
             self._context.apply(job, events.StopWanted(StoppedForHold(job.held_by)))
+        self._leave_once_saved(job)
+
+    def _why_to_leave(self, job: Job) -> str | None:
+        context = self._context
+        return context.scheduler.why_to_leave(job.id) if context.tables.specs[job.id].checkpoint == "files" else None
+
+    def _leave_once_saved(self, job: Job) -> None:
+        if job.ranks != "running" or job.held_by or (incarnation := job.incarnation) is None:
+            return
+        spec = self._context.tables.specs[job.id]
+        if spec.checkpoint != "files" or not job.is_parked(spec) or incarnation.event_cut == incarnation.asked_cut:
+            return
+        if (why := self._why_to_leave(job)) and incarnation.counted_cut == incarnation.asked_cut:
+            self._context.apply(job, events.StopWanted(Displaced(why)))
+        elif not why or not job.candidates or self._checkpoints.trouble(job):
+            self._incarnations.unpark(job)
 
     def _pursue_save(self, job: Job) -> None:
         context, active = self._context, self._incarnations.active.get(job.id)
@@ -57,7 +76,7 @@ class Controls:
                 context.apply(job, events.SaveMissed())
         elif job.ranks == "running" and not active.incarnation.is_being_cut and context.now_s >= active.ask_again_s:
             active.ask_again_s = context.now_s + context.timing.user_cut_repeat_s
-            self._checkpoints.ask_for_user(job)
+            self._checkpoints.ask_for_user(job, to_leave=self._why_to_leave(job) is not None)
 
     def count_run_time(self, job: Job) -> None:
         """Time in which the ranks are known to stand still, or to have exited, is left out."""

@@ -7,7 +7,7 @@ Estimates decide order and timing. They never decide that an idle link or store 
 """
 
 from towline.protocol.intervals import doubled
-from towline.scheduler import events, legs
+from towline.scheduler import drains, events, legs
 from towline.scheduler.estimates import blend
 from towline.scheduler.instructions import UnparkJob
 from towline.scheduler.jobs import Cut, Job
@@ -40,6 +40,8 @@ class Transfers:
         self.writes.review()
 
     def plan(self, *, has_placed: bool) -> None:
+        for job in drains.unpark_stuck_jobs(self._state):
+            self.writes.schedule(job)
         self.copies.for_restarts()
         self.boundaries.answer(has_placed)
         self.departures.leave_while_links_are_free()
@@ -105,8 +107,11 @@ class Transfers:
         elif job.departure and job.departure.optional:
             cuts.tries_without_room += 1
             state.call_off_departure(job)
+        cut.stops_once_counted &= not cut.parked or drains.is_draining(job)
         if job.phase != "running":
             job.progress.base_s = cuts.stored_s
+        elif cut.parked and cut.stops_once_counted:
+            state.parked[job] = cut
         elif cut.parked and job.departure:
             state.stop(job, job.departure.why)
         else:
