@@ -53,5 +53,5 @@ It is now answered at once. The simulation's wire had also left out how long a s
 
 ## Left
 
-- A fetch that is already reading from a server when that server's reads hang waits too. New ones ask that server last.
+- Reads that hang were dealt with [later](hung-reads-and-site-files.md).
 - A file system that blocks `stat` freezes the server, which is then silent, and costs a cut half a lease.

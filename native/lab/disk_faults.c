@@ -1,4 +1,4 @@
-/* The lab preloads this into daemons, to make a disk slow or fail its reads. No rank ever loads it.
+/* The lab preloads this into daemons, to make a disk slow, hang, or fail its reads. No rank ever loads it.
 
    TOWLINE_DISK_FAULTS names a file that holds a `struct faults`, which the lab changes while the daemon runs. */
 #include <dlfcn.h>
@@ -18,8 +18,10 @@
 struct faults {
     char failing_path[PATH_MAX]; /* reads of the files under it fail with EIO */
     uint32_t operation_us; /* how long the disk takes for one operation; UINT32_MAX: it is hung */
+    uint32_t reads_hang; /* those reads wait until `failing_path` changes, and do not fail */
 };
 _Static_assert(offsetof(struct faults, operation_us) == 4096, "see lab/disk_faults.py");
+_Static_assert(offsetof(struct faults, reads_hang) == 4100, "see lab/disk_faults.py");
 
 enum { OPERATIONS_PER_SYNC = 4 }; /* data, journal, commit record and flush */
 
@@ -35,12 +37,20 @@ __attribute__((constructor)) static void map_switch(void) {
     close(fd);
 }
 
-static int must_fail(int fd) {
+static int is_faulty(int fd) {
     if (!faults || !faults->failing_path[0]) return 0;
     char link[64], path[PATH_MAX] = "";
     snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
     if (readlink(link, path, sizeof path - 1) < 0) return 0;
     return strncmp(path, faults->failing_path, strnlen(faults->failing_path, PATH_MAX)) == 0;
+}
+
+static int must_fail(int fd) {
+    while (is_faulty(fd)) {
+        if (!faults->reads_hang) return 1;
+        usleep(10000);
+    }
+    return 0;
 }
 
 static void take_time(unsigned operations) {

@@ -195,5 +195,5 @@ def test_what_cannot_be_right_is_refused_and_the_doctor_says_so_too(lab, make):
     with pytest.raises(Refusal, match="cannot be listed: No such file"):
         era.submit("true")
     era.east.mkdir()
-    with pytest.raises(Refusal, match="is empty at every site"):
+    with pytest.raises(Refusal, match=r"era at east is empty\. Check that it is mounted"):
         era.submit("true")

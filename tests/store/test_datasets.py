@@ -1,9 +1,11 @@
 """A store server's side of `--dataset`, and the settings."""
 
 import asyncio
+import errno
 import math
 import os
 import random
+import shutil
 import threading
 from types import SimpleNamespace
 
@@ -16,7 +18,7 @@ from towline.host import change_times
 from towline.host.home import Home
 from towline.host.tasks import Tasks
 from towline.protocol.base import Refusal
-from towline.protocol.datasets import ReadDataset, Survey
+from towline.protocol.datasets import ReadDataset, Survey, SurveyDataset
 from towline.protocol.deployment import Timing
 from towline.store.api import StoreError, digest_of
 from towline.store.datasets.addresses import ONLY_PIECE, Address
@@ -25,6 +27,7 @@ from towline.store.server.datasets.cache import PieceCache
 from towline.store.server.datasets.hashes import KnownHashes
 from towline.store.server.datasets.pieces import Pieces
 from towline.store.server.datasets.places import Places
+from towline.store.server.datasets.service import DatasetService
 from towline.store.server.datasets.survey import Surveyor
 
 
@@ -87,7 +90,9 @@ async def test_a_file_system_that_hangs_is_out_of_reach_until_it_answers(data, t
     home.deployment.datasets = {"era": {"a": str(data)}}
     home.save(home.deployment)
     deployment = SimpleNamespace(timing=SimpleNamespace(lease_s=0.05))
-    fleet = SimpleNamespace(background=Tasks(), network=SimpleNamespace(deployment=deployment))
+    fleet = SimpleNamespace(
+        background=Tasks(), network=SimpleNamespace(deployment=deployment, identity=SimpleNamespace(site="a"))
+    )
     pieces = Pieces(fleet, Places(home, "a"), PieceCache(tmp_path / "cache", lambda: 0))
     monkeypatch.setattr(site_files, "read_piece", lambda *where: freed.wait() and read_piece(*where))
 
@@ -120,9 +125,81 @@ async def test_a_site_that_is_down_is_waited_for_and_never_taken_to_lack_a_file(
         assert raised.value.code == "unreachable"
 
 
+@pytest.mark.parametrize("make", [lambda _: None, os.mkdir, os.mkfifo], ids=["missing", "empty", "no folder"])
+async def test_a_site_whose_folder_seems_unmounted_is_out_of_reach_and_not_empty(data, tmp_path, make):
+    make(bare := tmp_path / "mount")
+    stores = Stores(tmp_path / "home", "abc", servers=1, lease_s=2.0)
+    deployment, paths = stores.home.deployment, {"a": str(bare), "b": str(data)}
+    deployment.datasets = {"era": paths, "thrice": paths | {"c": str(data)}}
+    async with stores:
+        with pytest.raises(Refusal, match=r"mount at a .* take a out of \[datasets.era\]"):
+            await survey_dataset(stores.client("a"), deployment, "era", None)
+        assert list((await survey_dataset(stores.client("a"), deployment, "thrice", None)).out_of_reach) == ["a"]
+
+
+def service_for(tmp_path, lease_s=60.0, **paths):
+    home = describe_local(tmp_path / "home", "a")
+    home.deployment.datasets = {name: {"a": str(path)} for name, path in paths.items()}
+    home.save(home.deployment)
+    deployment = SimpleNamespace(timing=SimpleNamespace(lease_s=lease_s), datasets={})
+    network = SimpleNamespace(deployment=deployment, identity=SimpleNamespace(site="a"), home=home)
+    fleet, room = SimpleNamespace(background=Tasks(), network=network), SimpleNamespace(unused_quota_bytes=lambda: 0)
+    return DatasetService(fleet, tmp_path / "store", room), deployment.timing
+
+
+async def outcome_of_survey(service, name):
+    request = SurveyDataset(name=name, ticket=random.randbytes(8).hex())
+    try:
+        while not (await service.answer(request)).list_id:
+            pass
+    except StoreError as error:
+        return f"{error.code}: {error}"
+    return "listed"
+
+
+@pytest.mark.parametrize("number", [errno.EIO, errno.ESTALE, errno.EACCES])
+async def test_a_folder_below_the_top_that_cannot_be_listed_puts_the_site_out_of_reach(
+    data, tmp_path, monkeypatch, number
+):
+    def open_directory(at, path):
+        if path == b"/1990":
+            raise OSError(number, "Broken")
+        return site_files.open_directory(at, path)
+
+    (data / "1990").mkdir()
+    monkeypatch.setattr("towline.store.server.datasets.survey.open_directory", open_directory)
+    service, _ = service_for(tmp_path, era=data)
+    assert await outcome_of_survey(service, "era") == f"unreachable: {data}/1990 at a cannot be listed: Broken"
+
+
+@pytest.mark.parametrize("call", ["names_in", "read_piece"])
+async def test_a_survey_that_hangs_names_its_place_and_holds_up_no_other(data, tmp_path, monkeypatch, call):
+    def hanging(fd, *rest):
+        if os.readlink(f"/proc/self/fd/{fd}").startswith(str(data)):
+            stuck.set(), freed.wait()
+        return getattr(site_files, call)(fd, *rest)
+
+    stuck, freed = threading.Event(), threading.Event()
+    monkeypatch.setattr(f"towline.store.server.datasets.survey.{call}", hanging)
+    monkeypatch.setattr("towline.store.server.datasets.service._HASHING_THREADS", 1)
+    service, timing = service_for(tmp_path, 0.2, era=data, other=shutil.copytree(data, tmp_path / "other"))
+    try:
+        async with asyncio.timeout(60):
+            while not stuck.is_set():
+                assert "the dataset era at a does not answer" in await outcome_of_survey(service, "era")
+            timing.lease_s = 60.0
+            assert await outcome_of_survey(service, "other") == "listed"
+            freed.set()
+            while await outcome_of_survey(service, "era") != "listed":
+                await asyncio.sleep(0.01)
+    finally:
+        freed.set()
+
+
 async def test_a_name_counts_at_each_path(data, tmp_path, monkeypatch):
     stores = Stores(tmp_path / "home", servers=1)
     stores.home.deployment.datasets = {"era": {"a": str(data), "b": str(tmp_path / "elsewhere")}}
+    shutil.copytree(data, tmp_path / "elsewhere")
     monkeypatch.setattr("towline.client.datasets.MAX_ENTRIES", 3)
     async with stores:
         with pytest.raises(Refusal, match="2 names at each of 2 paths"):

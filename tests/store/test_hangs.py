@@ -1,4 +1,4 @@
-"""A server answers, but its disk finishes no write. Only a test's own switch ever ends that."""
+"""A server answers, but its disk finishes no write, or no read. Only a test's own switch ever ends that."""
 
 import asyncio
 import contextlib
@@ -11,7 +11,7 @@ from towline.lab.disk_faults import DiskSwitch
 from towline.protocol.jobs import Stored
 from towline.protocol.store import Hold
 from towline.protocol.transfers import Urgency
-from towline.store.api import digest_of
+from towline.store.api import StoreError, digest_of
 
 LEASE_S, LIMIT_S = 600, 100
 either_way = pytest.mark.parametrize("direct", [False, True], ids=["through servers", "as packs"])
@@ -121,3 +121,53 @@ async def test_a_disk_that_is_only_slow_keeps_its_cuts_and_is_not_called_hung(de
         await writer.sync()
         assert not writer.other_sites
         assert usage.problem is None and (await admin.usage("a")).slow
+
+
+def chunks_at_a(stores):
+    return stores.home.resolve(stores.home.deployment.sites["a"].stores[0].path) / "chunks"
+
+
+async def problem_at_a(admin, is_wanted=bool):
+    while not is_wanted(problem := (await admin.usage("a")).problem):
+        await asyncio.sleep(0.1)
+    return problem
+
+
+async def test_readers_confirmations_and_copies_leave_a_server_whose_reads_hang(deployment):
+    async with deployment("abc", 1) as (stores, disk):
+        root, chunks = await write(stores.client("a"), "a")
+        await (admin := stores.admin()).make_durable(root, "b", ["a"])
+        disk.fail_reads(chunks_at_a(stores), hang=True)
+        await assert_readable(stores.client("a"), chunks)
+        assert "store 0 at a is hung" in str(await failure(admin.make_durable(root, "a", ["a"], afresh=True)))
+        await admin.make_durable(root, "c", ["a", "b"])
+        assert "store 0 at a: it is hung, since its storage does not answer a read" in await problem_at_a(admin)
+        disk.fail_reads(None)
+        await problem_at_a(admin, lambda problem: not problem)
+
+
+async def test_an_only_copy_whose_reads_hang_is_out_of_reach_and_is_kept(deployment):
+    async with deployment("ab", 1, lease_s=5) as (stores, disk):
+        root, chunks = await write(stores.client("a"), "a", sizes=[4 << 20] * 3)
+        disk.fail_reads(chunks_at_a(stores), hang=True)
+        admin, reading = stores.admin(), stores.client("a").reader().get(next(iter(chunks)))
+        for refusal in await asyncio.gather(failure(reading), failure(admin.make_durable(root, "b", ["a"]))):
+            assert refusal.code == "unreachable" and "store 0 at a" in str(refusal)
+        disk.fail_reads(None)
+        await problem_at_a(admin, lambda problem: not problem)
+        await assert_readable(stores.client("a"), chunks)
+
+
+async def test_one_file_that_hangs_is_replaced_and_does_not_stop_its_server_for_good(deployment):
+    async with deployment("ab", 1, lease_s=5) as (stores, disk):
+        root, chunks = await write(stores.client("a"), "a", sizes=[1 << 20])
+        await (admin := stores.admin()).make_durable(root, "b", ["a"])
+        disk.fail_reads(next(chunks_at_a(stores).glob(f"*/{next(iter(chunks))}.*")), hang=True)
+        while True:
+            with contextlib.suppress(StoreError):
+                await admin.make_durable(root, "a", ["a", "b"], afresh=True)
+                break
+            await admin.usage("a")
+        await problem_at_a(admin, lambda problem: not problem)
+        stores.kill("b", 0)
+        await assert_readable(stores.client("a"), chunks)

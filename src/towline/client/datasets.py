@@ -58,6 +58,7 @@ class Dataset:
     name: str
     copies: int  # that each file needs
     surveys: dict[str, SiteSurvey]
+    out_of_reach: dict[str, str]  # the other sites, each with the reason
     names: list[Listed] = field(default_factory=list)
     holders: list[tuple[str, ...]] = field(default_factory=list)  # for each name: the sites that have it sound
     content_id: str = ""
@@ -89,7 +90,7 @@ async def survey_dataset(
     store: StoreClient, deployment: Deployment, name: str, progress: Progress | None, *, hashes: bool = True
 ) -> Dataset:
     """A site that is out of reach is done without only if enough others have all the same files."""
-    paths, seen, silent = deployment.datasets[name], dict[str, Survey](), list[str]()
+    paths, seen, silent = deployment.datasets[name], dict[str, Survey](), dict[str, str]()
 
     async def survey_at(site: str) -> SiteSurvey | None:
         def advance(survey: Survey) -> None:
@@ -102,7 +103,7 @@ async def survey_dataset(
         except StoreError as error:
             if error.code != "unreachable":
                 raise Refusal(str(error)) from None
-            silent.append(str(error))
+            silent[site] = str(error)
             return None
 
     surveys = {site: each for site, each in zip(paths, await together(map(survey_at, paths)), strict=True) if each}
@@ -111,11 +112,11 @@ async def survey_dataset(
         alike[each.survey.content_id].append(site)
     try:
         if silent and (len(surveys) < deployment.copies or len(alike) > 1):
-            raise StoreError(silent[0])
+            raise StoreError(next(silent[site] for site in paths if site in silent))
         lists = await together(surveys[sites[0]].names() for sites in alike.values())
     except StoreError as error:
         raise Refusal(f"the dataset {name} cannot be checked just now: {error}. Try again", "storage") from None
-    dataset = Dataset(name, deployment.copies, surveys)
+    dataset = Dataset(name, deployment.copies, surveys, silent)
     await asyncio.to_thread(_join, dataset, dict(zip(map(tuple, alike.values()), lists, strict=True)), paths)
     if (count := len(dataset.names)) * (times := len(_real_paths(paths))) > MAX_ENTRIES:
         raise Refusal(
@@ -153,8 +154,6 @@ def _join(dataset: Dataset, lists: dict[tuple[str, ...], list[Listed]], tops: di
             )
         dataset.names.append(each)
         dataset.holders.append(holders)
-    if len(joined) == 1:
-        raise Refusal(f"the dataset {dataset.name} is empty at every site. Check that {place(*joined[b''])} is mounted")
     dataset.content_id = content_id(dataset.names)
 
 

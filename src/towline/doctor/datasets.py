@@ -30,11 +30,9 @@ async def check_datasets(home: Home, identity: Identity, sites: Sequence[str]) -
 
 def _finding(dataset: Dataset, site: str, path: str) -> Finding:
     check = f"dataset {dataset.name}"
-    if site not in dataset.surveys:
-        return Finding(site, check, "warn", "no store server of the site answers", "start its daemons")
-    if site not in dataset.holders[0]:
-        remedy = "correct the path, or open it to the account of the site's store servers"
-        return Finding(site, check, "fail", f"{path} is missing, or cannot be listed", remedy)
+    if site in dataset.out_of_reach:
+        remedy = f"see that the site's store servers run, and that their account can list {path}"
+        return Finding(site, check, "fail", dataset.out_of_reach[site], remedy)
     held = [each for each, sites in zip(dataset.names, dataset.holders, strict=True) if site in sites]
     text = f"{path}: {len(held) - 1:,} names, {sum(each.size_bytes for each in held) / 1e9:,.1f} GB"
     if shortfall := dataset.shortfall:

@@ -19,7 +19,7 @@ class DiskSwitch:
     def __init__(self, switch: Path) -> None:
         self.switch = switch
         switch.parent.mkdir(parents=True, exist_ok=True)
-        switch.write_bytes(bytes(_PATH_MAX + 4))
+        switch.write_bytes(bytes(_PATH_MAX + 8))
         library = NATIVE_DIR / "libtowline-disk-faults.so"
         self.environment = {"LD_PRELOAD": str(library), "TOWLINE_DISK_FAULTS": str(switch)}
 
@@ -29,10 +29,12 @@ class DiskSwitch:
         with self.switch.open("r+b", buffering=0) as file:
             os.pwrite(file.fileno(), operation_us.to_bytes(4, "little"), _PATH_MAX)
 
-    def fail_reads(self, under: Path | None) -> None:
-        """Reads of every file whose path begins so fail with EIO. None: they work again."""
+    def fail_reads(self, under: Path | None, *, hang: bool = False) -> None:
+        """Reads of every file whose path begins so fail with EIO, or hang. None: they work again."""
         path = os.fsencode(under.resolve()) if under else b"\0"
         with self.switch.open("r+b", buffering=0) as file:
+            if under:
+                os.pwrite(file.fileno(), hang.to_bytes(4, "little"), _PATH_MAX + 4)
             # The first byte turns it on, so the rest is in place before it.
             os.pwrite(file.fileno(), b"\0" + path[1:] + b"\0", 0)
             os.pwrite(file.fileno(), path[:1], 0)

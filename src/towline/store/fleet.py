@@ -251,7 +251,7 @@ class Fleet:
         ranked = {site: self.ranked(site, digest) for site in sites}
         is_only_one = sum(map(len, ranked.values())) == 1
         for site, servers in ranked.items():
-            well = [server for server in servers if not server.is_suspect()]
+            well = [server for server in servers if not (server.is_suspect() or server.is_hung())]
             well.sort(key=lambda server: server is not self._last_with_pack.get(site))
             rounds += [(well[:1], is_only_one), (well[1:], False)]
         asked = {server for servers, _ in rounds for server in servers}

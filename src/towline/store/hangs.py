@@ -1,4 +1,4 @@
-"""Getting past a server that answers, but whose disk finishes no write.
+"""Getting past a server that answers, but whose disk leaves a write or a read unfinished.
 
 Only the server can tell that, and it says so in each reply (`server/medium.py`). Even it cannot be sure, since a hang
 begins like one slow commit. So a write is not given up: it is made elsewhere too, and the first to end is taken.
@@ -15,6 +15,7 @@ from towline.store.remote import DOUBT_S, Quiet, Server
 
 HUNG_AFTER_S = 2.0
 SURELY_HUNG_S = 5.0  # after which a person is told
+TIMES_SLOWER = 4  # than its recent commits or reads, before a disk is called hung
 _LONGEST_LOOK_GAP_S = 5.0
 _RETRY_S = 1.0
 
@@ -42,7 +43,7 @@ async def unless_hung(work: Awaitable[T], servers: Sequence[Server], for_s: floa
     """Raises Quiet once these servers have been hung for so long."""
 
     async def give_up() -> NoReturn:
-        raise Quiet(f"{await until_hung(servers, for_s)} is hung: its disk finishes no write")
+        raise Quiet(f"{await until_hung(servers, for_s)} is hung: its disk does not answer")
 
     return await first_of(work, give_up)
 

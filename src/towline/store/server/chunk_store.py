@@ -31,6 +31,7 @@ from towline.store.server.index import Change
 from towline.store.server.inspection import TRUSTED_FOR_CUTS_S, TRUSTED_S, Finding, Inspector
 from towline.store.server.medium import Medium
 from towline.store.server.packs import Packs
+from towline.store.server.reads import Reads
 from towline.store.server.room import Room
 from towline.store.server.verifier import Verifier
 
@@ -56,9 +57,10 @@ class ChunkStore:
         self.table = ChunkTable(path, blobs, suspect=suspect)
         self.index = self.table.index
         self.room = Room(self.index, blobs, quota_bytes)
-        self.medium = Medium(blobs, self.table)
+        self.reads = Reads()
+        self.medium = Medium(blobs, self.table, self.reads)
         self.verifier = Verifier()
-        self.inspector = Inspector(blobs, self.verifier.is_awaited)
+        self.inspector = Inspector(blobs, self.reads, self.verifier.is_awaited)
         self.packs = Packs(self)
         self.collector = Collector(self.table, self.packs.sweep)
         self._unreadable = self.table.unreadable
@@ -69,6 +71,7 @@ class ChunkStore:
 
     async def close(self) -> None:
         await self.table.close()
+        self.reads.close()
 
     def doubt(self, digest: Digest) -> str | None:
         """For a chunk that was not found: why it may be here all the same."""
@@ -96,11 +99,11 @@ class ChunkStore:
 
     async def _examine_and_act(self, digests: Sequence[Digest], look: Look) -> list[Finding]:
         if len(digests) > _FEW_ROWS:
-            findings = await self.table.off_loop(lambda: self.examine(self.table.rows(digests), look))
+            findings = await self.reads.in_thread(lambda: self.examine(self.table.rows(digests), look), digests)
         elif all(map(_is_tiny, rows := await self.table.few_rows(digests))):
             findings = self.examine(rows, look)
         else:
-            findings = await self.table.off_loop(self.examine, rows, look)
+            findings = await self.reads.in_thread(lambda: self.examine(rows, look), digests)
         await self.act_on(findings)
         return findings
 
@@ -217,7 +220,7 @@ class ChunkStore:
         def is_whole(row: Row) -> bool:
             return not row.blob or self.inspector.read(row, cached=False).is_whole
 
-        return await self.table.off_loop(lambda: list(filter(is_whole, rows)))
+        return await self.reads.in_thread(lambda: list(filter(is_whole, rows)), [row.digest for row in rows])
 
     # Writing
 

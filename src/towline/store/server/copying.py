@@ -174,6 +174,7 @@ class Puller:
 
         async def ask(servers: list[Server], *, patient: bool) -> list[Digest]:
             found, silent = await self._fleet.locate(digests, servers, patient=patient)
+            found = {digest: where for digest, where in found.items() if patient or not where[0].is_hung()}
             errors.extend(silent)
             answered.extend(server for server in servers if not (server.is_suspect() or server.is_hung()))
             for digest in filter(found.__contains__, digests):

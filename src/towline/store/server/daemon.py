@@ -116,6 +116,7 @@ async def _serve_store(network: Network, config: StoreConfig, *, suspect: bool) 
     async with contextlib.AsyncExitStack() as stack:
         store = await asyncio.to_thread(open_store, network.home, config, str(network.identity), suspect)
         stack.push_async_callback(store.close)
+        store.reads.limit_s = max(store.reads.limit_s, network.deployment.timing.lease_s)
         try:
             await asyncio.to_thread(store.index.load)
         except StoreError:

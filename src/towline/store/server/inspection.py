@@ -11,6 +11,7 @@ from towline.host.clock import now_s
 from towline.protocol.base import Digest
 from towline.store.api import MAX_CHUNK_BYTES, Data, digest_of
 from towline.store.server.blobs import Blobs, Row
+from towline.store.server.reads import Reads
 
 TRUSTED_S = 6 * 3600.0  # no older hash check is relied on, nor one from before the server started
 TRUSTED_FOR_CUTS_S = 24 * 3600.0  # but a cut relies on the checks of a day, which the index records
@@ -32,9 +33,9 @@ class Finding(NamedTuple):
 
 
 class Inspector:
-    def __init__(self, blobs: Blobs, is_awaited: Callable[[Digest], bool]) -> None:
+    def __init__(self, blobs: Blobs, reads: Reads, is_awaited: Callable[[Digest], bool]) -> None:
         """`is_awaited` tells whether a confirmation needs the chunk hashed."""
-        self._blobs, self._is_awaited = blobs, is_awaited
+        self._blobs, self._reads, self._is_awaited = blobs, reads, is_awaited
         self._unrecorded = deque[tuple[Row, float]](maxlen=_MOST_UNRECORDED)
         self._hashed_at_s = dict[int, float](), dict[int, float]()  # the newer half, and the older
 
@@ -70,8 +71,9 @@ class Inspector:
         for use_cache in (cached, False) if row.owns_blob else ():
             began_s = now_s()
             try:
-                stamp = None if self._blobs.checks_itself else self._blobs.stamp(row.blob)
-                data = self._blobs.read(row.blob, cached=use_cache)
+                with self._reads.timing(row.digest, row.pack or row.blob):
+                    stamp = None if self._blobs.checks_itself else self._blobs.stamp(row.blob)
+                    data = self._blobs.read(row.blob, cached=use_cache)
             except OSError as error:
                 finding = Finding(row, absent=True) if error.errno == errno.ENOENT else Finding(row, error=error)
                 continue
@@ -87,7 +89,7 @@ class Inspector:
     def read_unchecked(self, row: Row) -> Finding:
         """For a reader that hashes it anyway. It is hashed here too where that spares `check` a read of its own."""
         if row.blob and self._last_hashed_s(row) > -math.inf and not self._is_awaited(row.digest):
-            with contextlib.suppress(OSError):
+            with contextlib.suppress(OSError), self._reads.timing(row.digest, row.pack or row.blob):
                 if len(data := self._blobs.read(row.blob)) == row.size:
                     return Finding(row, data)
         return self.read(row, cached=False)
@@ -96,9 +98,9 @@ class Inspector:
         """Without `must_read`, a blob is read only if it has been rewritten. `stamps` caches the files' stamps."""
         stamp = None
         if row.blob and row.owns_blob:
-            with contextlib.suppress(OSError):
-                file = row.pack or row.blob
-                stamp = stamps[file] = stamps.get(file) or self._blobs.stamp(row.blob)
+            if not (stamp := stamps.get(file := row.pack or row.blob)):
+                with contextlib.suppress(OSError), self._reads.timing(row.digest, file):
+                    stamp = stamps[file] = self._blobs.stamp(row.blob)
             is_plausible = isinstance(row.size, int) and 0 <= row.size <= MAX_CHUNK_BYTES
             if stamp and stamp == row.stamp and is_plausible and not must_read:
                 return Finding(row)

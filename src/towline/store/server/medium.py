@@ -1,4 +1,4 @@
-"""Whether a server can write chunks. Its index says nothing of that: a bucket or a folder may refuse them by itself."""
+"""Whether a server can take chunks. Its index says nothing of that: a bucket or a folder may refuse them by itself."""
 
 import asyncio
 import contextlib
@@ -10,43 +10,48 @@ from typing import NoReturn
 from towline.host.clock import now_s
 from towline.host.tasks import Tasks, first_of
 from towline.store.api import MAX_CHUNK_BYTES, StoreError, digest_of
-from towline.store.hangs import HUNG_AFTER_S, SURELY_HUNG_S
+from towline.store.hangs import HUNG_AFTER_S, SURELY_HUNG_S, TIMES_SLOWER
 from towline.store.server.blobs import Blobs, as_store_error
 from towline.store.server.chunk_table import ChunkTable
+from towline.store.server.reads import Reads
 
 _SLOW_WRITE_S = 2.0
 _TRIAL_WAIT_S = 0.5
 _LATE_WRITE_S = 0.15  # a caller that asks after such a write should hear whether the disk has become slow
-_TIMES_SLOWER = 4  # than its recent commits, before a disk is called hung
 _LOOK_EVERY_S = 0.25
 
 
 class Medium:
     """It makes a trial write only after a real one has failed or stalled, since requests to a bucket have a price."""
 
-    def __init__(self, blobs: Blobs, table: ChunkTable) -> None:
-        self._blobs, self._table = blobs, table
+    def __init__(self, blobs: Blobs, table: ChunkTable, reads: Reads) -> None:
+        self._blobs, self._table, self._reads = blobs, table, reads
         self._failure: StoreError | None = None
         self._writing_since_s: dict[object, float] = {}  # oldest first
         self._trial: asyncio.Task[None] | None = None
         self._trial_began_s = 0.0
+        self._trial_read: asyncio.Task[None] | None = None
         self._wrote_at_s = -math.inf
 
     @property
     def hung_s(self) -> float:
+        return max(self.writes_hung_s, self._reads.hung_s)
+
+    @property
+    def writes_hung_s(self) -> float:
         """For how long a commit or a trial has been under way with no write ending, if that is too long; or else 0."""
         index, is_trying = self._table.index, self._trial and not self._trial.done()
         since_s = min(index.committing_since_s, self._trial_began_s if is_trying else math.inf)
         stalled_s = now_s() - max(since_s, self._wrote_at_s)
-        return stalled_s if stalled_s > max(HUNG_AFTER_S, _TIMES_SLOWER * index.longest_recent_commit_s) else 0.0
+        return stalled_s if stalled_s > max(HUNG_AFTER_S, TIMES_SLOWER * index.longest_recent_commit_s) else 0.0
 
     async def until_not_hung(self) -> None:
-        while self.hung_s:
+        while self.writes_hung_s:
             await asyncio.sleep(_LOOK_EVERY_S)
 
     async def unless_surely_hung(self, work: Awaitable[None]) -> None:
         async def give_up() -> NoReturn:
-            while self.hung_s < SURELY_HUNG_S:
+            while self.writes_hung_s < SURELY_HUNG_S:
                 await asyncio.sleep(_LOOK_EVERY_S)
             raise StoreError("it is hung, since its storage finishes no write")
 
@@ -78,6 +83,21 @@ class Medium:
             raise StoreError(str(self._failure), self._failure.code)
         if self._trial and not self._trial.done() and now_s() > self._trial_began_s + silence_s:
             raise StoreError("it cannot write: its storage does not answer")
+        if self._reads.hung_s > self._reads.limit_s and (self._trial_read is None or self._trial_read.done()):
+            self._trial_read = background.start(self._try_read())
+            await asyncio.wait([self._trial_read], timeout=_TRIAL_WAIT_S)
+        if self._reads.hung_s > SURELY_HUNG_S:  # no copy counts until it has been read
+            raise StoreError("it is hung, since its storage does not answer a read")
+
+    async def _try_read(self) -> None:
+        """If a new file can be read, the server can take copies, also in place of those that hang."""
+        digest = digest_of(data := secrets.token_hex(8).encode())
+        with contextlib.suppress(StoreError), self._table.changing_files([digest]), as_store_error():
+            name, _ = await asyncio.to_thread(self._blobs.write, digest, data)
+            with contextlib.suppress(OSError):
+                if await asyncio.to_thread(self._blobs.read, name, cached=False) == data:
+                    self._reads.excuse_overdue()
+            await self._table.off_loop(self._blobs.delete, name)
 
     async def _try_write(self) -> None:
         """A small write may fit where a chunk does not."""

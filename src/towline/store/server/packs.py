@@ -91,10 +91,15 @@ class Packs:
         share_bytes = free_bytes // (_ROOM_PER_ALLOWANCE * max(1, len(self._opened) + newcomers))
         return min(share_bytes, MAX_PACK_BYTES - 4 * MAX_CHUNK_BYTES) if share_bytes >= MAX_CHUNK_BYTES else 0
 
-    def _read_table(self, pack: str) -> tuple[list[Place], bytes, int, str]:
+    async def _read_table(self, pack: str) -> tuple[list[Place], bytes, int, str]:
         """With the table's hash, and the file's size and stamp."""
-        size_bytes, stamp = self._files.open_pack(pack)
-        return *read_table(pack, size_bytes, functools.partial(self._files.read_part, pack)), size_bytes, stamp
+
+        def read() -> tuple[list[Place], bytes, int, str]:
+            with self._store.reads.timing(pack, pack):
+                size_bytes, stamp = self._files.open_pack(pack)
+                return *read_table(pack, size_bytes, functools.partial(self._files.read_part, pack)), size_bytes, stamp
+
+        return await self._store.reads.in_thread(read, [pack])
 
     async def read_new_table(self, pack: str) -> tuple[list[Place], bytes, int, str]:
         """The same, for a file that a node has just written.
@@ -109,9 +114,9 @@ class Packs:
     async def _await_table(self, pack: str) -> tuple[list[Place], bytes, int, str]:
         for delay_s in _LOOK_AGAIN_S:
             with contextlib.suppress(StoreError):
-                return await self._off_loop(self._read_table, pack)
+                return await self._read_table(pack)
             await asyncio.sleep(delay_s)
-        return await self._off_loop(self._read_table, pack)
+        return await self._read_table(pack)
 
     @contextlib.contextmanager
     def taking(self, name: str) -> Iterator[None]:
@@ -166,7 +171,7 @@ class Packs:
     async def _adopt(self, pack: str) -> bool:
         """False if it has no whole table."""
         try:
-            places, _, size_bytes, stamp = await self._off_loop(self._read_table, pack)
+            places, _, size_bytes, stamp = await self._read_table(pack)
         except StoreError as error:
             if error.code == "invalid":
                 return False
@@ -195,7 +200,7 @@ class Packs:
                 if is_new:
                     await self._adopt(pack)
                 else:
-                    unindexed |= {place.digest: pack for place in (await self._off_loop(self._read_table, pack))[0]}
+                    unindexed |= {place.digest: pack for place in (await self._read_table(pack))[0]}
             except StoreError as error:
                 if error.code not in ("invalid", "newer") and (is_new or not self._store.is_sure):
                     raise
@@ -267,7 +272,7 @@ class Packs:
         """An index that has yet to be checked may find a row by its hash, and not by its pack."""
         if not self._store.is_index_unchecked:
             return False
-        places = (await self._off_loop(self._read_table, pack))[0]
+        places = (await self._read_table(pack))[0]
         return any(row.pack == pack for row in await self._store.table.places([place.digest for place in places]))
 
     async def _unpack(self, rows: list[Row]) -> int:
@@ -294,7 +299,7 @@ class Packs:
         needed = {place_in_name(blob) for (blob,) in blobs}
         if self._hollowed.get(pack) == len(needed) or self._store.is_index_unchecked:
             return 0
-        places = (await self._off_loop(self._read_table, pack))[0]
+        places = (await self._read_table(pack))[0]
         if pack in self._taking or not needed.issubset(places):  # a damaged row may stand for any of them
             return 0
         self._hollowed[pack] = len(needed)

@@ -190,9 +190,12 @@ class Requests:
                 answer = await wire.while_working(asyncio.ensure_future(self._answer(wire.peer, request, chunks)))
                 wire.lag_s, wire.hung_s = self._store.index.lag_s, self._store.medium.hung_s
                 if isinstance(answer, Sending) and answer.parts:
-                    await wire.send_parts(answer.parts, answer.bytes_s)
+                    # An overdue read ends the connection, on which its thread could otherwise still write.
+                    sending = wire.send_parts(answer.parts, answer.bytes_s)
+                    await self._store.reads.unless_overdue(sending, answer.digests)
                     await wire.while_working(asyncio.ensure_future(self.sender.finish(answer)))
             except StoreError as error:
+                wire.hung_s = self._store.medium.hung_s
                 return await wire.refuse(self._named(error))
             if isinstance(answer, Sending):
                 await wire.reply(None, answer.chunks, answer.bytes_s)
@@ -213,7 +216,7 @@ class Requests:
             return
         urgency = Urgency.RESCUE if request.urgency is None else request.urgency
         if isinstance(request, Put):
-            if self._store.medium.hung_s:  # what it took in would stay in memory, even once the caller had gone
+            if self._store.medium.writes_hung_s:  # what it took in would stay in memory, even once the caller had gone
                 await wire.while_working(asyncio.ensure_future(self._store.medium.until_not_hung()))
             rank = self._first_seen.rank(request.hold, urgency if size_bytes >= BULK_BYTES else Urgency.RESCUE)
         else:

@@ -2,7 +2,7 @@
 
 import functools
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field, replace
 
 from towline.protocol.base import Digest
@@ -29,6 +29,7 @@ class Sending:
     chunks: Sequence[Data] = ()
     parts: Sequence[Callable[[], Sequence[Data]]] = ()
     findings: list[Finding] = field(default_factory=list)  # what reading the parts has shown
+    digests: Collection[Digest] = ()  # of the parts
     found: Chunks = field(default_factory=dict)  # `chunks` by their digests, if they were read from the disk
 
 
@@ -88,7 +89,7 @@ class Sender:
             fresh.copy if (fresh := self._take_fresh(peer, group)) else functools.partial(read, group)
             for group in fit_parts(sizes)
         ]
-        return Sending(await self._await_turn(peer, sum(sizes.values()), request.urgency), (), parts, findings)
+        return Sending(await self._await_turn(peer, sum(sizes.values()), request.urgency), (), parts, findings, sizes)
 
     async def finish(self, sending: Sending) -> None:
         """Acts on any damage that reading the parts has shown. Call it before the final reply is sent."""

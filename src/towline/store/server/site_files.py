@@ -14,6 +14,7 @@ from typing import TypeVar, TypeVarTuple
 from towline.host.threads import ThreadPool
 from towline.protocol.lab import SITE_FILES_VARIABLE
 from towline.store.in_place import PIECE_BYTES
+from towline.store.server.site_calls import note_progress
 from towline.store.tree import follow_links, is_within
 
 T = TypeVar("T")
@@ -45,6 +46,7 @@ def closing(fd: int) -> Iterator[int]:
         yield fd
     finally:
         os.close(fd)
+        note_progress()
 
 
 def open_top() -> int:
@@ -92,14 +94,19 @@ def open_file(at: int, path: bytes, flags: int = os.O_RDONLY) -> int:
 
 
 def status_at(at: int, name: bytes) -> os.stat_result | None:
+    note_progress()
     with contextlib.suppress(FileNotFoundError):
         return os.lstat(name, dir_fd=at)
     return None
 
 
 def names_in(at: int) -> list[bytes]:
-    with closing(os.open(".", os.O_RDONLY, dir_fd=at)) as fd:
-        return list(map(os.fsencode, os.listdir(fd)))
+    with closing(os.open(".", os.O_RDONLY, dir_fd=at)) as fd, os.scandir(fd) as entries:
+        names = []
+        for entry in entries:
+            names.append(os.fsencode(entry.name))
+            note_progress()
+        return names
 
 
 def sync_names(at: int) -> None:
@@ -111,4 +118,5 @@ def read_piece(fd: int, number: int) -> bytes:
     data = b""
     while more := os.pread(fd, PIECE_BYTES - len(data), number * PIECE_BYTES + len(data)):
         data += more
+        note_progress()
     return data

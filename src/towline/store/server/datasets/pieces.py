@@ -6,7 +6,6 @@ with a chunk, knowing the hash is the right to read.
 
 import asyncio
 import contextlib
-from collections import Counter
 from weakref import WeakValueDictionary
 
 from msgspec.structs import astuple
@@ -17,8 +16,9 @@ from towline.store.datasets.reading import ask_in_turn
 from towline.store.fleet import Fleet
 from towline.store.server import site_files
 from towline.store.server.datasets.cache import PieceCache
-from towline.store.server.datasets.places import Places
-from towline.store.server.site_files import closing, in_thread, shown
+from towline.store.server.datasets.places import Places, place_of
+from towline.store.server.site_calls import Place, in_thread, turn
+from towline.store.server.site_files import closing, shown
 
 _READS_AT_ONCE = 16  # of the site's own files
 _FETCHES_AT_ONCE = 48
@@ -29,7 +29,7 @@ class Pieces:
         self._fleet, self._places, self._cache, self._site = fleet, places, cache, places.site
         self._reads, self._fetches = asyncio.Semaphore(_READS_AT_ONCE), asyncio.Semaphore(_FETCHES_AT_ONCE)
         self._coming = WeakValueDictionary[tuple[object, ...], asyncio.Task[Data | StoreError]]()
-        self._overdue = Counter[str]()  # by dataset: the reads that hang
+        self._being_read = WeakValueDictionary[str, Place]()
 
     async def read(self, request: ReadDataset) -> Data:
         """All who want one piece at the same time share one search."""
@@ -75,19 +75,13 @@ class Pieces:
         """A file system that hangs, or a file that must come from tape, counts as out of reach until it answers."""
 
         async def attempt() -> bytes | StoreError:
-            async with self._reads:
+            async with turn(self._reads):
                 return await in_thread(self._read_checked, request)
 
-        if not self._overdue[request.name]:
-            reading = self._fleet.background.start(attempt())
-            await asyncio.wait([reading], timeout=self._fleet.network.deployment.timing.lease_s)
-            if reading.done():
-                if isinstance(result := reading.result(), StoreError):
-                    raise result
-                return result
-            self._overdue[request.name] += 1
-            reading.add_done_callback(lambda _: self._overdue.subtract([request.name]))
-        raise StoreError(f"the file system of the dataset {request.name} at {self._site} does not answer")
+        place = self._being_read.setdefault(request.name, place_of(self._fleet, request.name))
+        if isinstance(result := await place.run(attempt), StoreError):
+            raise result
+        return result
 
     def _read_checked(self, request: ReadDataset) -> bytes | StoreError:
         if not request.path.startswith(b"/") or b".." in request.path.split(b"/") or b"\0" in request.path:
@@ -95,11 +89,12 @@ class Pieces:
         if self._site not in self._places.paths_of(request.name):
             return StoreError("", "moved")
         try:
-            place = f"{shown(path := self._places.top_of(request.name) + request.path)} at {self._site}"
+            place = f"{shown((top := self._places.top_of(request.name)) + request.path)} at {self._site}"
+            at = self._places.open_top(request.name, top)
         except StoreError as error:
-            return StoreError(str(error), "moved")
+            return error if error.code == "unreachable" else StoreError(str(error), "moved")
         try:
-            with closing(site_files.open_top()) as top, closing(site_files.open_file(top, path)) as fd:
+            with closing(at), closing(site_files.open_file(at, request.path)) as fd:
                 data = site_files.read_piece(fd, request.number)
         except (FileNotFoundError, NotADirectoryError):
             return StoreError(f"{place} is gone", "moved")

@@ -7,8 +7,16 @@ from pathlib import Path
 from towline.host.home import Home
 from towline.protocol.base import Refusal
 from towline.store.api import StoreError
+from towline.store.fleet import Fleet
 from towline.store.server import site_files
+from towline.store.server.site_calls import Place
+from towline.store.server.site_files import closing, shown
 from towline.store.tree import is_within
+
+
+def place_of(fleet: Fleet, name: str) -> Place:
+    site, timing = fleet.network.identity.site, fleet.network.deployment.timing
+    return Place(f"the dataset {name} at {site}", timing.lease_s, fleet.background)
 
 
 class Places:
@@ -31,15 +39,32 @@ class Places:
                 self._version = version
         return self._datasets.get(name, {})
 
-    def top_of(self, name: str) -> bytes:
-        """The real path at this site. Every user may read what lies below it."""
+    def path_of(self, name: str) -> str:
         if not (path := self.paths_of(name).get(self.site)):
             raise StoreError(
                 f"the deployment.toml at {self.site} gives the dataset {name} no path there{self._problem}. Copy"
                 f" [datasets.{name}] to that file",
                 "invalid",
             )
-        top, home = site_files.real_path(os.fsencode(path)), self._home
+        return path
+
+    def seems_unmounted(self, name: str, top: bytes, sign: str) -> StoreError:
+        """A purge looks just like a file system that is not mounted, which may have files that no other site has."""
+        return StoreError(
+            f"{shown(top)} at {self.site} {sign}. Check that it is mounted, or if it has been purged, take {self.site}"
+            f" out of [datasets.{name}] in deployment.toml"
+        )
+
+    def open_top(self, name: str, top: bytes) -> int:
+        try:
+            with closing(site_files.open_top()) as root:
+                return site_files.open_directory(root, top)
+        except OSError as error:
+            raise self.seems_unmounted(name, top, f"cannot be listed: {error.strerror}") from None
+
+    def top_of(self, name: str) -> bytes:
+        """The real path at this site. Every user may read what lies below it."""
+        top, home = site_files.real_path(os.fsencode(path := self.path_of(name))), self._home
         site = home.deployment.sites[self.site]
         private = [home.credentials, Path.home(), *(home.resolve(each.path) for each in site.stores)]
         private += [home.resolve(each.path) for each in home.deployment.coordinators if each.site == self.site]

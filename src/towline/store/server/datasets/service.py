@@ -1,6 +1,7 @@
 """Answers the requests about datasets, and takes the surveys of each in turn."""
 
 import asyncio
+import os
 from collections import OrderedDict, defaultdict
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -16,14 +17,14 @@ from towline.store.datasets.listing import content_id, in_pages
 from towline.store.fleet import Fleet
 from towline.store.in_place import PIECE_BYTES
 from towline.store.manifest import unpack_digests
-from towline.store.server import site_files
 from towline.store.server.datasets.cache import PieceCache
 from towline.store.server.datasets.hashes import KnownHashes
 from towline.store.server.datasets.pieces import Pieces
-from towline.store.server.datasets.places import Places
+from towline.store.server.datasets.places import Places, place_of
 from towline.store.server.datasets.survey import Surveyor, digest_of_file
 from towline.store.server.room import Room
-from towline.store.server.site_files import closing, in_thread
+from towline.store.server.site_calls import Place, in_thread
+from towline.store.server.site_files import closing, shown
 from towline.store.writer import SiteWriter
 
 _ANSWER_WITHIN_S = _TRIM_EVERY_S = 1.0
@@ -40,11 +41,6 @@ class _Run:
     error: StoreError | None = None
 
 
-def _open_dataset(top: bytes) -> int:
-    with closing(site_files.open_top()) as root:
-        return site_files.open_directory(root, top)
-
-
 class DatasetService:
     def __init__(self, fleet: Fleet, store_path: Path, room: Room) -> None:
         self._fleet, self._path, self._room = fleet, store_path / "datasets", room
@@ -52,6 +48,7 @@ class DatasetService:
         self._cache = PieceCache(self._path / "pieces", room.unused_quota_bytes)
         self._pieces = Pieces(fleet, self._places, self._cache)
         self._known: dict[str, KnownHashes] = {}
+        self._surveyed: dict[str, Place] = {}
         # The next two are by dataset, and by whether the survey hashes.
         self._turns = defaultdict[tuple[str, bool], asyncio.Lock](asyncio.Lock)
         self._waiting: dict[tuple[str, bool], _Run] = {}
@@ -90,11 +87,13 @@ class DatasetService:
                 return pages[request.page]
 
     async def _survey(self, request: SurveyDataset) -> Survey:
+        await asyncio.to_thread(self._places.path_of, request.name)
+        place = self._surveyed.setdefault(request.name, place_of(self._fleet, request.name))
+        place.require_answer()
         if not (run := self._runs.get(request.ticket)):
-            await in_thread(self._places.top_of, request.name)
             if not (run := self._waiting.get(key := (request.name, request.hashes))):
                 run = self._waiting[key] = _Run()
-                self._fleet.background.start(self._take_turn(*key))
+                place.start(lambda: self._take_turn(*key))
             self._runs[request.ticket] = run
             if len(self._runs) > _TICKETS_KEPT:
                 self._runs.popitem(last=False)
@@ -115,7 +114,8 @@ class DatasetService:
             except StoreError as error:
                 run.error = error
             except OSError as error:
-                run.error = StoreError(f"it cannot survey the dataset {name}: {error.strerror}")
+                folder = shown(os.fsencode(error.filename)) if error.filename else f"the dataset {name}"
+                run.error = StoreError(f"{folder} at {self._places.site} cannot be listed: {error.strerror}")
             else:
                 list_id = blake3(b"".join(blake3(page).digest() for page in pages)).hexdigest(16)
                 self._lists[list_id] = self._lists.pop(list_id, pages)
@@ -128,12 +128,11 @@ class DatasetService:
         top = await in_thread(self._places.top_of, name)
         if hashes and name not in self._known:
             self._known[name] = await asyncio.to_thread(KnownHashes, self._path / f"{name}.hashes")
-        try:
-            at = await in_thread(_open_dataset, top)
-        except OSError as error:
-            return [Listed(b"", 0, content=f"cannot be listed: {error.strerror}".encode())]
-        with closing(at):
-            return await Surveyor(top, at, self._known[name] if hashes else None, progress).run(self._hashing)
+        with closing(await in_thread(self._places.open_top, name, top)) as at:
+            names = await Surveyor(top, at, self._known[name] if hashes else None, progress).run(self._hashing)
+        if len(names) == 1:
+            raise self._places.seems_unmounted(name, top, "is empty")
+        return names
 
     async def _store(self, request: StoreDatasetFiles) -> None:
         known, wanted = self._known.get(request.name), list[ReadDataset]()

@@ -16,7 +16,8 @@ from towline.store.api import StoreError
 from towline.store.datasets.addresses import MAX_FILE_BYTES
 from towline.store.in_place import PIECE_BYTES, count_pieces
 from towline.store.server.datasets.hashes import Hashed, KnownHashes, stamp_of
-from towline.store.server.site_files import closing, in_thread, names_in, open_directory, open_file, read_piece, shown
+from towline.store.server.site_calls import in_thread, note_progress, turn
+from towline.store.server.site_files import closing, names_in, open_directory, open_file, read_piece, shown
 from towline.store.server.site_files import real_path as site_real_path
 from towline.store.times import mtime_of
 from towline.store.tree import is_within
@@ -53,14 +54,17 @@ class Surveyor:
         self._names, self._to_hash = list[Listed](), list[Listed]()
 
     async def run(self, readers: asyncio.Semaphore) -> list[Listed]:
-        """In the order of their paths. `readers` bounds the threads that hash."""
+        """In the order of their paths. `readers` bounds the threads that hash.
+
+        Raises OSError if a folder cannot be listed, since nothing then shows which files the site has.
+        """
         await in_thread(self._walk)
         if (known := self._known) is None:
             return self._names
         saving = asyncio.Lock()
 
         async def hash_batch(batch: list[Listed]) -> None:
-            async with readers:
+            async with turn(readers):
                 hashed = await in_thread(lambda: {file.path: each for file in batch if (each := self._hash(file))})
             async with saving:  # at once, so that a restart does not begin terabytes again
                 await in_thread(known.add, hashed)
@@ -80,8 +84,7 @@ class Surveyor:
                 with closing(open_directory(self._at, directory.path)) as at:
                     found = [each for name in names_in(at) if (each := self._look(at, directory.path, name))]
             except OSError as error:
-                _give_up(directory, f"cannot be listed: {error.strerror}")
-                continue
+                raise OSError(error.errno, error.strerror, self._top + directory.path) from None
             self._names += found
             todo += (each for each in found if stat.S_ISDIR(each.mode))
             if len(self._names) > MAX_ENTRIES:
@@ -96,6 +99,7 @@ class Surveyor:
             status = os.lstat(name, dir_fd=at)
         except FileNotFoundError:
             return None
+        note_progress()
         if name == STATE_NAME or stat.S_ISSOCK(status.st_mode):
             return None
         listed = Listed(directory + b"/" + name, status.st_mode, mtime_of(status))
