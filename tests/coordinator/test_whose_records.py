@@ -458,3 +458,11 @@ def test_a_lone_coordinator_that_may_still_catch_up_sets_no_store_aside():
     assert not only(AnnounceHalt, state.seal().instructions)
     state.replicated(state.tables.meta.promised, state.tables.meta.revision)
     assert [each.site for each in only(AnnounceHalt, state.seal().instructions)] == ["a", "b", "c"]
+
+
+def test_the_homes_that_agents_and_stores_report_reach_every_site_also_under_the_next_leader():
+    state = lead(3, records := past(3)[1])
+    greet(state, "b", was_leased=True, home="/project/b")
+    state.probed("c", Usage(servers_up=1, homes=["/project/c"]))
+    greet(state := lead(3, records | {META_KEY: state.seal().changes[META_KEY]}), "c")
+    assert {"/project/b", "/project/c"} <= set(state.renew(Identity("agent", "0", "c")).homes)

@@ -177,3 +177,17 @@ def test_a_hidden_setting_of_the_account_does_not_pass_for_absent(shared):
     results = [ann.result(*ann.submit(script, "--software", "site")) for script in scripts]
     assert ["is hidden from jobs" in result for result in results[:2]] == [True, True], results
     assert results[2:] == ["absent\n"] * 2
+
+
+def test_another_home_of_the_deployment_is_closed_wherever_it_lies(shared):
+    (project := shared.top / "project").mkdir()
+    shared.site.readable = [str(project)]
+    shared.up()
+    shutil.copytree(shared.home.credentials, project / "second/credentials")
+    shutil.copy(shared.home.file, project / "second")
+    (project / "second/run").symlink_to(shared.home.path / "run")  # the daemons listen there
+    admin = type(shared.admin)(project / "second", shared.admin.cwd)
+    assert admin.result(*admin.submit("echo done")) == "done\n"
+    ann = shared.add_user("ann")
+    script = f'cat "$(echo {str(project).replace("/", ":")} | tr : /)/second/credentials/authority.crt" 2>&1 || :'
+    assert "Permission denied" in ann.result(*ann.submit(script, "--software", "site"))

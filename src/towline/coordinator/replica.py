@@ -140,7 +140,7 @@ class Replica:
         leader, agent = self._leading(), channel.peer
         if isinstance(message, SiteHello):
             try:
-                welcome = leader.apply(lambda state: state.hello(agent, message))
+                welcome = leader.apply(lambda state: state.hello(agent, message, self._network.home.reported_path))
             except Refusal as refusal:
                 return _once_committed(leader, refusal)
             # A standby that takes over counts on its predecessor getting no further lease.

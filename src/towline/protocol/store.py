@@ -107,6 +107,7 @@ class Usage(Record):
     arrivals: dict[str, float] = {}
     sent_to: dict[str, int] = {}  # `sent_bytes` by the receiving site; what users have fetched is left out
     left_reports: list[tuple[str, CutStored | Exited]] = []  # for the leader, each with the site of its sender
+    homes: list[str] = []  # of the servers, as in `SiteLease`
 
 
 class Claim(Message):

@@ -290,6 +290,7 @@ async def site_usage(fleet: Fleet, site: str, request: GetUsage | None = None) -
         disks={index: age for part in parts for index, age in part.disks.items()},
         arrivals=dict(sorted((each for part in parts for each in part.arrivals.items()), key=lambda each: -each[1])),
         left_reports=[left for part in parts for left in part.left_reports],
+        homes=sorted({home for part in parts for home in part.homes}),
         servers_up=servers_up,
         servers_down=len(fleet.servers(site)) - servers_up,
         problem="; ".join(filter(None, problems)) or None,

@@ -127,13 +127,15 @@ class Coordinator:
             return self._store_check.answer(who, request)
         if who.is_person and isinstance(request, BeginUpload | Submit | Rerun | Branch):
             self._fencing.admit(who)
+        if who.role == "admin" and isinstance(request, BeginUpload):
+            self._fencing.note_homes(request.home)
         return self._user_requests.answer(who, request)
 
     def ended_with_slots(self, who: Identity, names: list[JobId]) -> list[JobId]:
         jobs = filter(None, map(self.tables.jobs.at_hand, names))
         return [job.id for job in jobs if job.outcome and job.holds_slots and who.may_see(job.user)]
 
-    def hello(self, agent: Identity, hello: SiteHello) -> Welcome:
+    def hello(self, agent: Identity, hello: SiteHello, own_home: str = "") -> Welcome:
         site = agent.site
         if agent.role != "agent" or site not in self._agents.sites:
             raise Refusal(f"{agent} is not an agent of this deployment", "denied")
@@ -147,6 +149,7 @@ class Coordinator:
         self._rollback.require_current()
         self._agents.admit(site, hello.address)
         self._agents.connected(site)
+        self._fencing.note_homes(hello.home, own_home)
         is_restored = hello.highest_term <= self.tables.meta.restored_term and hello.spent_slot_s > 0
         self._pilots.note_sightings(site, hello, is_restored=is_restored)
         self._pilots.greet(site, hello.pilots)
@@ -178,6 +181,7 @@ class Coordinator:
             budget_left_slot_s=left_slot_s,
             spent_slot_s=3600 * (budget_slot_hours or 0.0) - left_slot_s if math.isfinite(left_slot_s) else 0.0,
             spent_until_at=self.context.unix_s,
+            homes=self.tables.meta.homes,
         )
 
     def replicated(self, promised: int, revision: int) -> list[JobId]:
@@ -220,6 +224,8 @@ class Coordinator:
         if isinstance(result, Usage):
             self._replication.note_arrivals(site, result.arrivals)
             self._lifecycle.note_arrivals(result.arrivals)
+            if not self._rollback.is_halted:
+                self._fencing.note_homes(*result.homes)
             for origin, report in () if self._rollback.is_halted else result.left_reports:
                 self._lifecycle.report(origin, "", report)
 
