@@ -186,3 +186,12 @@ def test_an_upgrade_saves_the_jobs_although_an_earlier_one_never_finished(start,
         apply(sites)
     assert apply(sites) == {"a": "upgraded"}
     sites.finish_jobs(work)
+
+
+def test_a_job_that_only_awaits_its_delivery_has_nothing_to_save(start):
+    sites = start("a")
+    sites.start_jobs()
+    sites.block_a_delivery()
+    sites.towline("checkpoint", 3)
+    sites.towline("hold", 2, 3)
+    assert sites.job(2)["held"] and sites.job(3)["state"] == "paused"

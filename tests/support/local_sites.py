@@ -29,6 +29,8 @@ class LocalSites(contextlib.ExitStack):
             re.sub(gateway, lambda found: '", public = "'.join([self.address()] * (1 + bool(found[1]))), self.text())
         )
         with self.editing() as settings:
+            (destination := self.top / "destination").mkdir()
+            settings["sites"][names[0]]["deliver_roots"] = [str(destination)]
             settings["timing"] = {"lease_s": 10, "patience_s": 40}
             settings["coordinators"] = [{"site": names[0], "address": self.address(), "path": "coordinator"}]
         for name in names:
@@ -62,6 +64,13 @@ class LocalSites(contextlib.ExitStack):
         options = [f"--site={site}" for site in sites]
         self.towline("submit", "-n", 1, "--checkpoint-every", "1h", *options, "--", "bash", "-c", _COUNTER)
         self.towline("wait", 1)
+
+    def block_a_delivery(self):
+        """Job 3 succeeds, and then waits because of the file that is returned."""
+        (in_the_way := self.top / "destination/history.nc").write_text("of an earlier experiment\n")
+        self.towline("submit", "-n", 1, "--deliver", f"*.nc:a:{in_the_way.parent}", "--", "touch", in_the_way.name)
+        wait_until(lambda: "completes it as it is" in (self.job(3)["reason"] or ""), 200)
+        return in_the_way
 
     def work_so_far(self):
         wait_until(lambda: self.job(2)["state"] == "running", 200)

@@ -6,6 +6,7 @@ undoes them, and never takes them for a user's. How far a change has got is not 
 
 import msgspec
 
+from towline.admin.visit import Tell
 from towline.client import Client
 from towline.host.disk import replace_file
 from towline.host.home import Home
@@ -30,7 +31,7 @@ def write_paused(home: Home, paused: Paused) -> None:
     replace_file(home.path / _FILE, msgspec.json.encode(paused))
 
 
-def vacate(home: Home, running: Home, sites: list[str]) -> None:
+def vacate(home: Home, running: Home, sites: list[str], tell: Tell) -> None:
     """Saves and holds the jobs at those sites, and keeps others from starting there.
 
     `running` is a home with the file that the coordinators run with, as it is for `resume`.
@@ -47,7 +48,7 @@ def vacate(home: Home, running: Home, sites: list[str]) -> None:
             if there := [job for job in begun if job.incarnations[-1].sites.keys() & sites]:
                 paused.held += [job.id for job in there if not job.held]
                 write_paused(home, paused)
-                client.hold([job.id for job in there])
+                client.hold([job.id for job in there], lambda job: tell(f"waiting for job {job.id}: {job.reason}"))
     except (Refusal, OSError) as error:
         raise Refusal(
             f"the jobs at {', '.join(sites)} could not be saved: {error}\n"

@@ -171,7 +171,7 @@ class Rollout:
         can_save = not health.silence and len(set(before.storage_sites) - health.without_store) >= before.copies
         if can_save and (sites := [name for name in self._change.to_vacate if name not in health.without_agent]):
             self._tell(f"saving and holding the jobs at {', '.join(sites)}")
-            paused.vacate(self._home, self._earlier, sites)
+            paused.vacate(self._home, self._earlier, sites, self._tell)
 
     def _needs_standby(self, name: str) -> bool:
         """Whether the site cannot be left to take the new file whenever its queue happens to start a job."""
@@ -258,7 +258,7 @@ class Rollout:
         releases = [(each.has_coordinator, each.applied.release) for each in self._found.values() if each.applied]
         if releases and (not self._is_stopped or (can_save and is_led)):
             self._tell("saving and holding all jobs for the upgrade")
-            upgrading.hold_jobs(self._home, self._earlier, max(releases)[1])
+            upgrading.hold_jobs(self._home, self._earlier, max(releases)[1], self._tell)
 
     def _upgrade(self, hold: bool) -> None:
         if hold:

@@ -29,7 +29,7 @@ from towline.protocol.identity import Identity
 from towline.protocol.jobs import ENDED, JobSpec, JobStatus, StoryLine
 from towline.protocol.stacks import Stack
 from towline.protocol.timeline import Timeline
-from towline.protocol.waits import is_saving_smoothly
+from towline.protocol.waits import NotDelivered, is_saving_smoothly
 from towline.store.tree import Progress
 from towline.store.tree_patterns import Patterns
 
@@ -365,7 +365,11 @@ class Client:
     def _until(
         self, jobs: list[JobStatus], is_done: Callable[[JobStatus], bool], on_trouble: OnTrouble | None
     ) -> list[JobStatus]:
-        done = self._watch_until(jobs, is_done, on_trouble)
+        def awaits_only_delivery(job: JobStatus) -> bool:
+            """Its output counts, so there is nothing left to save, and only its user can end the wait."""
+            return isinstance(job.cause, NotDelivered) and job.cause.ended_job is not None
+
+        done = self._watch_until(jobs, lambda job: is_done(job) or awaits_only_delivery(job), on_trouble)
         lost = [job.id for job in jobs if done[job.id].failed_saves > job.failed_saves]
         if lost:
             again = ", and will do that work again" * any(done[id].state not in ENDED for id in lost)
