@@ -140,6 +140,8 @@ class Submission:
         return datasets
 
     async def _store_files_of(self, dataset: Dataset, plan: UploadPlan, progress: Progress | None) -> _DatasetList:
+        for site, why in dataset.out_of_reach.items():
+            self._tell(f"the dataset {dataset.name} is taken as the other sites have it, without {site}: {why}")
         if shortfall := dataset.shortfall:
             self._tell(f"{shortfall}, so the stores will keep a copy")
         chunks = await store_files(self._session.store, dataset, plan, progress)

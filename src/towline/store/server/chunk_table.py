@@ -36,6 +36,7 @@ KEYS_OF_ROWS = f"group_concat(substr(digest, 1, {KEY_DIGITS}), ' ')"  # SQL, for
 _DISK_THREADS = 24
 _HOLD = "INSERT OR IGNORE INTO held VALUES (?, ?, ?, ?)"
 _INSERT = "INSERT OR IGNORE INTO chunks VALUES (?, ?, ?, ?, ?)"
+_FORGET_CHECK = "DELETE FROM hashed WHERE chunk = (SELECT rowid FROM chunks WHERE digest = ?)"
 _REPLACE = "UPDATE chunks SET blob = ?, stamp = ?, data = ? WHERE digest = ? AND blob IS ?"
 
 T = TypeVar("T")
@@ -198,6 +199,7 @@ class ChunkTable:
 
         def replace(db: sqlite3.Connection) -> list[Row]:
             self._unsettled += [row.blob for row in rows if row.blob]
+            db.executemany(_FORGET_CHECK, [(row.digest,) for row in rows])  # it was a check of the old copy
             return [
                 row
                 for row in rows
