@@ -2,6 +2,8 @@
 
 from towline.client.client import Client
 from towline.client.workflows.ledger import Cursor, Entry, Ledger
+from towline.client.workflows.restored import reopen
+from towline.protocol.base import JobId
 from towline.protocol.jobs import JobStatus
 from towline.protocol.queue_calls import caller_of
 
@@ -13,12 +15,17 @@ def ids_in_row(id: str, member: int | None) -> dict[str, str]:
 
 def adopt_submitted(client: Client, ledger: Ledger) -> list[Entry]:
     """Returns the new entries. They are saved before the cursor, so an interrupted call loses none."""
-    if not (unended := ledger.entries()):
+    if not (ids := ledger.ids()):
         return []
-    jobs, adopted = _new_jobs(client, cursor := ledger.cursor(), unended[0]), []
+    jobs = _new_jobs(client, ledger, cursor := ledger.cursor(), ids)
+    caller_ids = sorted({caller_of(job.alias) for job in jobs if job.alias}.intersection(ids))
+    callers = {job.id: job for job in client.jobs(caller_ids, missing_ok=True)} if caller_ids else {}
+    adopted = reopen(client, ledger, [*callers.values(), *jobs])
     with ledger.moving_cursor():
         for job in (job for job in jobs if job.alias):
             known, caller = ledger.get(job.id), ledger.get(caller_of(job.alias))
+            if caller and caller.id in callers and not caller.is_of(callers[caller.id]):
+                continue
             if caller and not (known and known.submitted_at == job.submitted_at):
                 adopted.append(_entry_for(job, caller, ledger))
                 ledger.add(adopted[-1])
@@ -27,13 +34,15 @@ def adopt_submitted(client: Client, ledger: Ledger) -> list[Entry]:
     return adopted
 
 
-def _new_jobs(client: Client, cursor: Cursor | None, oldest: Entry) -> list[JobStatus]:
+def _new_jobs(client: Client, ledger: Ledger, cursor: Cursor | None, ids: list[JobId]) -> list[JobStatus]:
     """The cursor holds only while its job is there, since after a restore the ids below it may come again."""
     if cursor:
         jobs = client.jobs(after=str(int(cursor.id) - 1))
         if jobs and (jobs[0].id, jobs[0].submitted_at) == (cursor.id, cursor.made_at):
             return jobs[1:]
-    return client.jobs(after=oldest.id)
+        return client.jobs(after=str(int(ids[0]) - 1))
+    first = next((entry.id for entry in ledger.entries()), ids[-1])
+    return client.jobs(after=str(int(first) - 1))
 
 
 def _entry_for(job: JobStatus, caller: Entry, ledger: Ledger) -> Entry:

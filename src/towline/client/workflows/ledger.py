@@ -13,6 +13,7 @@ import msgspec
 from towline.batch.tables import Row
 from towline.host.disk import replace_file
 from towline.protocol.base import JobId, Record
+from towline.protocol.jobs import JobStatus
 from towline.protocol.versions import decode_versioned
 
 ENTRY_VERSION = 1
@@ -37,12 +38,16 @@ class Entry(Record, kw_only=True):
     exit_status: int = 0
     started_at: float | None = None  # when a poll first saw it run
     ended_at: float | None = None
+    job_ended_at: float | None = None  # its `JobStatus.ended_at`. After a restore, the job may end a second time
     cancel_was_asked: bool = False
     returning_since_ns: int = 0  # when a poll first began to bring its files back
 
     @property
     def has_ended(self) -> bool:
         return self.state not in UNENDED
+
+    def is_of(self, job: JobStatus) -> bool:
+        return self.id == job.id and self.made_at in (0.0, job.submitted_at)
 
 
 class Cursor(Record, kw_only=True):
@@ -71,15 +76,19 @@ class Ledger:
             ids.update(name for name, at in self._end_times() if at >= ended_since_at)
         return [entry for id in sorted(filter(str.isdecimal, ids), key=int) if (entry := self.get(id))]
 
+    def ids(self) -> list[JobId]:
+        """Of all entries, in order."""
+        return sorted(filter(str.isdecimal, {*os.listdir(self._open), *os.listdir(self._ended)}), key=int)
+
     def save(self, entry: Entry) -> None:
         replace_file((self._ended if entry.has_ended else self._open) / entry.id, msgspec.msgpack.encode(entry))
         if entry.has_ended:
             (self._open / entry.id).unlink(missing_ok=True)
 
     def add(self, entry: Entry) -> None:
-        """For a new job. After a restore, a lost one may have had its id."""
-        (self._ended / entry.id).unlink(missing_ok=True)
+        """For a job that has not ended. After a restore, it or a lost one with its id may have ended before."""
         self.save(entry)
+        (self._ended / entry.id).unlink(missing_ok=True)
 
     def cursor(self) -> Cursor | None:
         with contextlib.suppress(FileNotFoundError):

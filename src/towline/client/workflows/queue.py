@@ -17,6 +17,7 @@ from towline.client.fetching.following import Chain
 from towline.client.workflows import tools
 from towline.client.workflows.adopting import adopt_submitted, ids_in_row
 from towline.client.workflows.ledger import Entry, Ledger
+from towline.client.workflows.restored import has_lost_end, reopen
 from towline.client.workflows.submitting import Submitted, read_call
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.jobs import ENDED, JobStatus
@@ -59,6 +60,7 @@ class Queue:
             entry.must_complete = [each for each, ending in spec.queue.follows.items() if ending == "ok"]
             entries.append(replace(entry, status_file=call.needs.status_file, has_all_inputs=call.needs.has_all_inputs))
         try:
+            self._identify(entries)
             with self.ledger.moving_cursor():
                 for entry in entries:
                     self.ledger.add(entry)
@@ -69,9 +71,18 @@ class Queue:
             raise
         return entries
 
+    def _identify(self, entries: Sequence[Entry]) -> None:
+        """Records which jobs these are, since a restore may come before the first poll and give their ids to others."""
+        with contextlib.suppress(OSError, Refusal):  # the jobs are submitted, and the first poll will record it
+            jobs = self._statuses(entries)
+            for entry in (entry for entry in entries if entry.id in jobs):
+                entry.made_at = jobs[entry.id].submitted_at
+
     def _is_settled(self, id: JobId, ending: Ending) -> bool:
         """Taking such a job's changes again would undo what has been removed, renamed or put back since its end."""
         if not (entry := self.ledger.get(id)) or not entry.has_ended:
+            return False
+        if any(not entry.is_of(job) or has_lost_end(entry, job) for job in self._client.jobs([id], missing_ok=True)):
             return False
         if ending == "notok" and not entry.started_at:  # the coordinator knows whether it was merely not needed
             return False
@@ -90,15 +101,19 @@ class Queue:
         """The wanted jobs as they are now, with those that had ended since that time. This brings files back."""
         entries = {entry.id: entry for entry in self.ledger.entries(ended_since_at)}
         with self._noting_trouble():
-            entries |= {entry.id: entry for entry in self._adopt()}
+            entries |= {entry.id: entry for entry in self._catch_up()}
+            entries = {id: entries[id] for id in sorted(entries, key=int)}
             self._refresh(list(entries.values()), is_wanted)
         latest = {id: entry if entry.has_ended else self.ledger.get(id) or entry for id, entry in entries.items()}
         latest |= {entry.id: entry for entry in self.ledger.entries() if entry.id not in latest}
-        return [entry for entry in latest.values() if is_wanted(entry)]
+        # A job that runs again after a restore submits its next leg again, under the id that the lost leg showed.
+        newest = {entry.row["JobId"]: entry for entry in sorted(latest.values(), key=lambda entry: entry.submitted_at)}
+        shown = (entry for entry in latest.values() if not entry.has_ended or newest[entry.row["JobId"]] is entry)
+        return list(filter(is_wanted, shown))
 
     def unended(self) -> list[Entry]:
         """As they were last seen, with all that they have submitted since. This brings no files back."""
-        self._adopt()
+        self._catch_up()
         return self.ledger.entries()
 
     def wait(self, entries: Sequence[Entry]) -> list[Entry]:
@@ -129,7 +144,8 @@ class Queue:
                         self._note(f"job {id} has ended, and {_NOT_BACK}")
 
     def signal(self, entries: Sequence[Entry], number: int) -> None:
-        self._client.signal([entry.id for entry in entries], number)
+        if ids := list(self._statuses(entries)):
+            self._client.signal(ids, number)
 
     @contextlib.contextmanager
     def _noting_trouble(self) -> Iterator[None]:
@@ -137,6 +153,12 @@ class Queue:
             yield
         except (OSError, Refusal) as error:
             self._note(f"{error}, so jobs are shown as they were last seen")
+
+    def _catch_up(self) -> list[Entry]:
+        """Returns the entries that are new, or open again."""
+        ids = self.ledger.ids()
+        unended = self._client.jobs(after=str(int(ids[0]) - 1), unended=True) if ids else []
+        return reopen(self._client, self.ledger, unended) + self._adopt()
 
     def _adopt(self) -> list[Entry]:
         return adopt_submitted(self._client, self.ledger)
@@ -149,9 +171,9 @@ class Queue:
             entries = self.ledger.entries()
 
     def _statuses(self, entries: Sequence[Entry]) -> dict[JobId, JobStatus]:
-        made_at = {entry.id: entry.made_at for entry in entries}
-        jobs = self._client.jobs(sorted(made_at), missing_ok=True) if made_at else []
-        return {job.id: job for job in jobs if made_at.get(job.id) in (0.0, job.submitted_at)}
+        by_id = {entry.id: entry for entry in entries}
+        jobs = self._client.jobs(sorted(by_id), missing_ok=True) if by_id else []
+        return {job.id: job for job in jobs if job.id in by_id and by_id[job.id].is_of(job)}
 
     @contextlib.contextmanager
     def _changing(self, id: JobId, held: Collection[JobId]) -> Iterator[Entry | None]:
@@ -174,7 +196,7 @@ class Queue:
                 if not (job := jobs.get(id)):
                     _end(entry, "FAILED", "it was removed from the deployment before its files were back")
                     continue
-                entry.made_at = job.submitted_at
+                entry.made_at, entry.job_ended_at = job.submitted_at, job.ended_at
                 if not entry.started_at and job.incarnations and job.state not in ("queued", "starting"):
                     self._start(entry, job)
                 if job.state not in ENDED:
