@@ -52,7 +52,7 @@ class Dispatch:
     def _cut(self, job: Job, incarnation: IncarnationRecord) -> TakeCut:
         copy_to, sites = incarnation.copy_to, incarnation.sites
         if job.wanted_cut and not copy_to:  # a user waits, so it is copied while it is written
-            copy_to = self._replication.likely_targets(list(sites))
+            copy_to = self._replication.likely_targets(list(sites), incarnation.lacked_bytes or 0)
         # A copy that runs beside the write could not be measured first.
         early = (site for site in copy_to[1:] if site in sites or not self._replication.is_crowded(site))
         return TakeCut(

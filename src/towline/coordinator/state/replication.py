@@ -57,6 +57,10 @@ class Storage:
         return self.down_since_s is None
 
     @property
+    def takes_writes(self) -> bool:
+        return self.reachable and not self.usage.full
+
+    @property
     def has_all_servers(self) -> bool:
         return self.reachable and self.usage.servers_up > 0 and not self.usage.servers_down
 
@@ -140,7 +144,7 @@ class Replication:
 
     def hindrance(self, sources: Sequence[str]) -> StorageTrouble | None:
         """Why nothing written at these sites could become durable now."""
-        unfit = {site: each.fault for site, each in self.storage.items() if not each.reachable or each.usage.full}
+        unfit = {site: each.fault for site, each in self.storage.items() if not each.takes_writes}
         if len(self.storage) - len(unfit) >= self._needed:
             unfit = {site: problem for site, problem in unfit.items() if site in sources}
         text = "; ".join(filter(None, unfit.values()))
@@ -204,9 +208,15 @@ class Replication:
         copying.targets, copying.urgency = targets, urgency
         self._step(copying)
 
-    def likely_targets(self, sources: Sequence[str]) -> list[str]:
-        """Where a copy with no preference goes."""
-        return [site for site in self._targets((), sources) if self.storage[site].reachable]
+    def likely_targets(self, sources: Sequence[str], least_bytes: int = 0) -> list[str]:
+        """Where a cut with no preference goes, best first.
+
+        Ranks write at their own site if it is listed at all. So one without room is left out, if enough others have it.
+        """
+        in_reach = [site for site in self._targets((), sources) if self.storage[site].reachable]
+        fit = [site for site in in_reach if self.storage[site].takes_writes]
+        roomy = [site for site in fit if self.storage[site].usage.free_bytes >= least_bytes]
+        return next((sites for sites in (roomy, fit) if len(sites) >= self._needed), in_reach)
 
     def _targets(self, prefer: Sequence[str], sources: Sequence[str]) -> list[str]:
         return [site for site in dict.fromkeys([*prefer, *sources, *self.storage]) if site in self.storage]

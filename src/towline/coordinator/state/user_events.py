@@ -184,7 +184,7 @@ class UserEvents:
         if incarnation and self.holds_ranks(job):
             self._watch_cut(job, incarnation)
         elif incarnation and is_running and any(self._ready(job)):
-            self._ask_for_cut(job, incarnation)
+            self._ask_for_cut(job)
 
     def _refuse_once(self, job: Job, problem: str) -> None:
         """Only their user can say whether events may come at an earlier point, and does so by sending them again."""
@@ -219,10 +219,8 @@ class UserEvents:
             self._context.apply(job, events.UserEventTied(event.key))
             self._context.promise(job.id)
 
-    def _ask_for_cut(self, job: Job, incarnation: IncarnationRecord) -> None:
-        if self._context.now_s >= self._times_of(job).retry_at_s and not self._replication.hindrance(
-            list(incarnation.sites)
-        ):
+    def _ask_for_cut(self, job: Job) -> None:
+        if self._context.now_s >= self._times_of(job).retry_at_s and not self._replication.hindrance([]):
             self._checkpoints.ask_for_user(job, for_event=True)
             self._put_off_retry(job)
 

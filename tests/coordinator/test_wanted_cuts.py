@@ -1,0 +1,100 @@
+"""Whoever wants a cut gets one if enough stores can take it, and a drain costs no work. All is simulated."""
+
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from tests.coordinator.test_unasked_cuts import steps_lost
+from tests.coordinator.test_uncut_steps import saved_steps
+from tests.simulation.world import TIMING
+from tests.support.scene import Scene
+from towline.protocol import api
+from towline.protocol.steps import MAIN
+from towline.store.admin import StoreAdmin
+
+STORE_FAULTS = pytest.mark.parametrize("fault", ["storage_full", "storage_down"])
+
+
+def running_job(scene, steps=400, **wish):
+    job = scene.submit(steps=steps, checkpoint_every_s=1000, **wish)
+    scene.until(lambda: scene.gangs and scene.gangs[0].steps >= 5)
+    return job, scene.site_of(job)
+
+
+def until_known(scene, site):
+    scene.until(lambda: any(each.name == site and each.problem for each in scene.ask(api.GetSites())), step_s=0.5)
+
+
+@STORE_FAULTS
+@pytest.mark.parametrize("site", "ab")
+@pytest.mark.parametrize("action", ["checkpoint", "hold"])
+def test_a_user_gets_a_checkpoint_whichever_store_of_three_is_unfit(action, site, fault):
+    job, _ = running_job(scene := Scene(compute="b"))
+    scene.faults.strike(fault, site, 1000)
+    until_known(scene, site)
+    scene.ask(api.Steer(action=action, ids=[job]))
+    scene.until(lambda: not scene.record(job).wanted_cut, TIMING.patience_s)
+    assert site not in scene.record(job).checkpoints[-1].sites and "cut failed" not in scene.story(job)
+
+
+@STORE_FAULTS
+def test_signals_and_puts_arrive_while_the_jobs_own_store_is_unfit(fault):
+    scene = Scene(compute="b")
+    scene.wait(5)
+    scene.faults.strike(fault, "b", 1000)
+    job, _ = running_job(scene, events=4)
+    scene.until(lambda: [each.state for each in scene.record(job).events] == ["done"] * 4, 60)
+
+
+@STORE_FAULTS
+@pytest.mark.parametrize("seed", range(4))
+def test_a_drain_costs_no_work_whenever_the_other_store_fails_and_for_however_long(seed, fault):
+    draw = random.Random(seed)
+    job, site = running_job(scene := Scene("ab", compute="ab", seed=seed), steps=2000)
+    scene.copy_s, outage_s = 3.0, draw.uniform(2, 5) * TIMING.patience_s
+    other, drain = "a" if site == "b" else "b", api.Drain(site=site, draining=True)
+    if seed % 2:
+        scene.ask(drain)
+        scene.until(lambda: scene.record(job).incarnation.is_being_cut, step_s=0.001)
+    scene.faults.strike(fault, other, outage_s)
+    scene.wait(draw.uniform(0, 2) if seed else 10)
+    scene.ask(drain)
+    scene.wait(outage_s - 15)
+    assert scene.record(job).is_live and f"{site} is being drained" in scene.ask(api.Explain(id=job))
+    assert steps_lost(scene, job) == 0 and scene.site_of(job) != site
+
+
+@pytest.mark.parametrize("cause", ["drain", "notice"])
+def test_a_job_that_is_saved_between_steps_leaves_at_the_end_of_its_step(cause):
+    job, site = running_job(scene := Scene(), steps=30, after=True, own_restarts=True)
+    if cause == "drain":
+        scene.ask(api.Drain(site=site, draining=True))
+    for allocation in list(scene.queues[site].running) if cause == "notice" else ():
+        scene.queues[site].preempt(allocation, "preempted", 200)
+    scene.until(lambda: len(scene.record(job).incarnations) > 1, 100)
+    assert saved_steps(scene, job) == [MAIN] and (cause == "notice" or scene.site_of(job) != site)
+    scene.settle()
+    assert scene.status(job).state == "completed"
+
+
+def test_such_a_job_goes_on_where_it_is_while_its_cut_cannot_count():
+    job, site = running_job(scene := Scene("ab", compute="ab"), steps=30, after=True, own_restarts=True)
+    scene.faults.strike("storage_full", "a" if site == "b" else "b", 100)
+    scene.ask(api.Drain(site=site, draining=True))
+    scene.until(lambda: scene.record(job).exit, 80)
+    scene.settle()
+    assert (scene.status(job).state, len(scene.status(job).incarnations)) == ("completed", 1)
+
+
+def test_a_cut_that_found_no_room_goes_elsewhere_though_the_store_is_not_quite_full(monkeypatch):
+    async def usage(admin, site, *rest, plain=StoreAdmin.usage):
+        figures = await plain(admin, site, *rest)
+        return replace(figures, full=False, problem=None, free_bytes=1) if figures.full else figures
+
+    monkeypatch.setattr(StoreAdmin, "usage", usage)
+    job, site = running_job(scene := Scene(compute="b"))
+    scene.faults.strike("storage_full", site, 1000)
+    scene.ask(api.Steer(action="hold", ids=[job]))
+    scene.until(lambda: not scene.record(job).holds_slots, TIMING.patience_s)
+    assert scene.record(job).checkpoints
