@@ -131,6 +131,7 @@ class JobAvoids(Record):
     job: JobId
     hosts: dict[str, list[str]]  # by site
     wait_s: float = 0.0  # for so long it rather waits for others
+    leaves_sites: bool = False  # these sites have no others, so it waits for another site, and for its queue too
 
 
 class JobBlocked(Record):

@@ -77,6 +77,8 @@ def _why_closed(state: State, job: Job, site: Site) -> str:
         if left > budget / 2 > 0:
             return f"{site.name} has {left:.3g} slot-hours of its budget left, too few to start this job and save it"
         return f"{site.name} has spent its budget of {budget:g} slot-hours"
+    if site.name in job.wait.avoided_sites:
+        return f"it has failed at {site.name} more than once, so it waits a while for another site"
     if site in job.futile_sites:
         return f"at {site.name} it would lose a pilot about as often as it can be saved"
     if site.outages.flaps and may_suit(job.cpu_flags, site.processors):

@@ -142,6 +142,7 @@ class Wait:
     displaced_why: str | None = None
     refused_by: set[Node] = field(default_factory=set)  # their nodes, which are taken only if no others will do
     avoided: frozenset[tuple[str, str]] = frozenset()  # the nodes that it does not take for now: site and host name
+    avoided_sites: frozenset[str] = frozenset()  # likewise, as long as another could take it
 
 
 @dataclass(eq=False, slots=True)
@@ -304,7 +305,7 @@ class Job:
         # Where a job with a limit may span depends on its own profile.
         limit = spec.max_slowdown, self.id if spec.max_slowdown and self.measured.profile else None
         sizes = spec.ranks, spec.cores_per_rank, spec.memory_per_rank_bytes
-        return (*sizes, self.cpu_flags, self.wait.avoided, *limit, *spec.sites, *spec.sizes)
+        return (*sizes, self.cpu_flags, self.wait.avoided, self.wait.avoided_sites, *limit, *spec.sites, *spec.sizes)
 
     @property
     def bulk(self) -> float:
@@ -428,7 +429,14 @@ class Job:
         return self.slack_s(now_s) >= (OVERESTIMATE - 1) * self.likely_left_s(now_s)
 
     def can_use(self, site: Site) -> bool:
+        if site.name in self.wait.avoided_sites and any(map(self.can_turn_to, self.per_node)):
+            return False
         return self._suits(site) and not (site.outages.flaps and any(map(self._is_steady_with_room, self.per_node)))
+
+    def can_turn_to(self, site: Site) -> bool:
+        """Whether it is worth waiting for, in the place of those that the job avoids."""
+        is_large_enough = site.slot_limit >= self.footprint(site, self.spec.ranks)
+        return site.name not in self.wait.avoided_sites and self._suits(site) and is_large_enough
 
     def _is_steady_with_room(self, site: Site) -> bool:
         spare_slots = site.slot_limit - site.running_slots + site.free_slots

@@ -44,7 +44,11 @@ def note_avoided(state: State, job: Job, event: JobAvoids) -> None:
     job.wait.refused_by.update(
         node for pilot in pilots for node in pilot.nodes if node.host in event.hosts[pilot.site.name]
     )
-    if event.wait_s:
+    if event.wait_s and event.leaves_sites:
+        job.wait.avoided_sites = frozenset(event.hosts)
+        queue_s = min((site.waits.long_s for site in job.per_node if job.can_turn_to(site)), default=0.0)
+        state.avoiding[job] = state.now_s + event.wait_s + queue_s
+    elif event.wait_s:
         job.wait.avoided = frozenset((site, host) for site, hosts in event.hosts.items() for host in hosts)
         state.avoiding[job] = state.now_s + event.wait_s
     has_choice = event.wait_s or any(site.free_slots for site in job.per_node)
@@ -58,7 +62,7 @@ def is_avoided(job: Job, node: Node) -> bool:
 
 def review(state: State) -> None:
     for job in [job for job, until_s in state.avoiding.items() if state.now_s >= until_s or job.gang or job.ended]:
-        job.wait.avoided = frozenset()
+        job.wait.avoided, job.wait.avoided_sites = frozenset(), frozenset()
         del state.avoiding[job]
     for site in state.sites.values():
         if site.sick_hosts and site.reachable:

@@ -73,7 +73,7 @@ class Blame:
                 del self._running[program]
             assert job.incarnation
             if job.struck_places and job.struck_places[-1] in job.incarnation.places and event.can_go_elsewhere:
-                self._steer_away(job, may_wait=not event.must_leave_site and not event.sickness)
+                self._steer_away(job, event)
 
     def note_running(self, job: Job) -> None:
         self._running.setdefault(self.program_of(job), {})[job.id] = job
@@ -99,16 +99,21 @@ class Blame:
                 elif context.now_s < struck_s + context.timing.first_node_rest_s:
                     self._judge(place)
 
-    def _steer_away(self, job: Job, *, may_wait: bool) -> None:
-        """One strike may be bad luck, so the job waits for other nodes only after two, or before its last retry."""
+    def _steer_away(self, job: Job, event: events.RanksGone) -> None:
+        """One strike may be bad luck, so the job waits for other nodes only after two, or before its last retry.
+
+        It waits for another site only after two strikes on one node.
+        """
         timing, spec = self._context.timing, self._context.tables.specs[job.id]
         hosts: dict[str, list[str]] = {}
         for site, host in job.struck_places:
             hosts.setdefault(site, []).append(host)
         strikes = len(job.struck_places)
-        waits = may_wait and (strikes > 1 or 0 < spec.retries == job.retries_used)
+        is_repeated = job.struck_places.count(job.struck_places[-1]) > 1
+        waits = is_repeated if event.must_leave_site else strikes > 1 or 0 < spec.retries == job.retries_used
+        waits &= not event.sickness
         wait_s = doubled(timing.patience_s, max(strikes - 2, 0), timing.longest_node_rest_s) if waits else 0.0
-        self._context.tell(JobAvoids(job=job.id, hosts=hosts, wait_s=wait_s))
+        self._context.tell(JobAvoids(job=job.id, hosts=hosts, wait_s=wait_s, leaves_sites=event.must_leave_site))
 
     def _run_of(self, job: Job, struck_at: Place | None = None) -> _Run:
         assert job.incarnation

@@ -145,8 +145,6 @@ def judge_incarnation(change: Change, event: events.RanksGone) -> None:
     bookkeeping.count_try_without_room(change)
     job.restarts, job.last_stop = job.restarts + 1, _shortened(incarnation.stop_cause, MAX_LAST_STOP_CHARS)
     if (place := job.blamed_place) and not (incarnation.disturbed or event.sickness):
-        if event.must_leave_site and place in job.struck_places:
-            incarnation.lacking_site = place[0]
         job.struck_places = [*job.struck_places[1 - MAX_STRUCK_PLACES :], place]
     if incarnation.has_fault and not incarnation.disturbed and not job.is_terminating:
         job.faults_on_healthy_pilots += 1
