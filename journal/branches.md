@@ -34,7 +34,7 @@ fails at its end, and its history warns from its first checkpoint on. That is la
 I first assumed that a job which has overwritten the file never asks for it. It does after a restart, and one test run in ten passed such a member even without reading then, probably since the
 read came before the proxy had heard of the write. So a request no longer counts once the file has been emptied.
 
-The content also comes unasked for a static program, a library's name, or `towline cat`. Then the access time decides. A read by `cp` or `tar` in a batch script counts like the
+The content also comes unasked for a static program, or a library's name. Then the access time decides. A read by `cp` or `tar` in a batch script counts like the
 model's, since scripts do copy namelists into run directories. One in `after` does not.
 
 ## What members would share

@@ -16,6 +16,6 @@ shell scripts that the job has read, and the text does not count after one of th
 
 **What counts by design.** Words that a script really prints, such as `./model; echo NORMAL END` or `echo no NORMAL END found`. Nothing tells them from `./model && echo NORMAL END`, and the user chose the text.
 
-**Limits.** A script that the job writes itself is not read. Under `set -v` the body of a here-document counts, since `cat` usually prints it too.
+**Limits.** Under `set -v` the body of a here-document counts if `cat` may print it too. Scripts that the job writes itself were [added later](generated-scripts-trace-passes-success-check.md).
 
 **Tests.** `tests/pilot/test_traces.py` runs `sh`, `bash` and `tcsh` in 14 ways. `tests/pilot/test_success_after_mpi_init.py` runs jobs.

@@ -119,3 +119,53 @@ def test_each_member_carries_on_a_chain_of_its_own(client, spin_up, tmp_path):
     client.wait(client.branch(parent, array="1-2", templates="params", files="go"), 600)
     lasts = [job.id for job in client.jobs() if job.name == "last" and job.branched_from == parent]
     assert sorted(printed(client, job) for job in lasts) == ["1\n", "2\n"]
+
+
+@pytest.mark.parametrize("act", ["cat", "put"])
+def test_what_the_user_does_with_a_changed_file_is_no_read_by_the_member(client, spin_up, tmp_path, act):
+    (params := tmp_path / "in/params").write_text("1\n")
+    parent = spin_up(
+        "-n", 1, "--", "bash", "-c", f"read x <params; {GATE}; [ ! -s go ] || cat params; rm params; sleep 1"
+    )
+    params.write_text("2\n")
+    idle, reading = members = [*client.branch(parent, files="params"), *client.branch(parent, files="params")]
+    wait_until(lambda: all(client.status(job).state == "running" for job in members))
+    if act == "put":
+        params.write_text("3\n")
+        client.put(members, "params")
+    else:
+        wait_until(lambda: all(b"".join(client.cat(job, "params")) == b"2\n" for job in members))
+    client.put(idle, "go")
+    (tmp_path / "in/go").write_text("read\n")
+    client.put(reading, "go")
+    assert printed(client, reading) == params.read_text()
+    assert (client.wait([idle], 600)[0].reason or "").startswith("it never read its changed params,")
+
+
+def test_a_checkpoint_of_the_after_step_is_refused(client, spin_up, tmp_path):
+    (tmp_path / "in/params").write_text("1\n")
+    parent = spin_up("-n", 1, "--after", f"{GATE}; cat params", "--", "cat", "params")
+    client.checkpoint([parent])
+    with pytest.raises(Refusal, match="taken in its `after` step"):
+        client.branch(parent, files="params")
+
+
+@pytest.mark.parametrize(
+    ("script", "problem"),
+    [
+        ("echo FATAL >new.log", "is not in *.log"),
+        ("echo FATAL >>old.log; mv old.log new.log", "is not in *.log"),
+        ("cat old.log >new.log", "may be a copy: the job had read old.log"),
+        ("cat old.log >new.log; rm old.log", "may be a copy: the job had read old.log"),
+        ("echo NORMAL END >old.log", None),
+        ("echo NORMAL END 1<>old.log", None),
+    ],
+)
+def test_a_log_that_was_put_shows_no_success_even_after_a_restart(client, spin_up, tmp_path, script, problem):
+    check = "--success-text", "NORMAL END", "--success-file", "*.log"
+    job = spin_up("-n", 1, *check, "--", "bash", "-c", f"{GATE}; {script}")
+    (tmp_path / "in/old.log").write_text("NORMAL END\n")
+    client.put(job, "old.log")
+    client.hold([job]), client.put(job, "go"), client.release([job])
+    [status] = client.wait([job], 600)
+    assert problem in (status.reason or "") if problem else status.state == "completed", status.reason

@@ -209,3 +209,16 @@ async def test_what_a_steps_model_prints_is_never_taken_for_a_trace(rig, inputs)
         "set -x; srun ./model WORDS > log; grep -q 'NORMAL END' log || :",
     ]
     await assert_only_the_model_decides(rig, inputs, PRINTED, scripts, batch=True)
+
+
+async def test_nor_does_the_trace_of_a_script_that_the_job_wrote_or_of_a_here_document(rig, inputs):
+    check = "grep -q 'NORMAL END' log || :"
+    checks = [
+        f"""printf '%s\\n' '#!/bin/sh' 'set -x' "{check}" > leg; sh leg""",
+        f"cat > leg.sh <<'LEG'\nset -x\n{check}\nLEG\nsh leg.sh; rm leg.sh",
+        f"sh -x <<'LEG'\n{check}\nLEG",
+        "bash verbose.sh",
+    ]
+    (inputs / "verbose.sh").write_text("set -v\nawk -f /dev/stdin log <<'AWK'\n/NORMAL END/ { good = 1 }\nAWK\n")
+    scripts = [f"srun ./model WORDS > log; tail -n 1 log; {each}" for each in checks]
+    await assert_only_the_model_decides(rig, inputs, PRINTED, scripts, batch=True)

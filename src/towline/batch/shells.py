@@ -7,6 +7,7 @@ import shlex
 from towline.protocol.software import RUN_PATH
 
 SCRIPT_FILE = "batch-script"  # in the run directory: the copy of the script that runs
+SCRIPTS_SUFFIX = re.compile(r"\.((ba|k|z|t?c)?sh|slurm|sbatch|pbs)$")
 _SHELL = re.compile(r"(ba|da|k|z|t?c)?sh(?=[\d.]*$)")
 _HERE_DOCUMENT = re.compile(r"""(?<!<)<<-?[ \t]*['"\\]?([A-Za-z_]\w*)""")
 _FOLDER_OF_ZERO = re.compile(r"""\b(?:dirname|realpath|readlink)(?: +-[\w-]+)* +"?\$\{?0\b|\$\{0%/""")
@@ -24,14 +25,26 @@ def shell_among(interpreter: list[str]) -> str:
     return next((found[0] for found in map(_SHELL.match, map(os.path.basename, interpreter)) if found), "")
 
 
-def without_here_documents(code: str) -> str:
-    kept, lines, ends = [], iter(code.split("\n")), set(map(str.strip, code.split("\n")))
+def is_shell_script(name: str, text: str) -> bool:
+    """By its first line, or else by its name."""
+    return "\0" not in text and bool(shell_among(interpreter_of(text, "sh" if SCRIPTS_SUFFIX.search(name) else "")))
+
+
+def split_here_documents(code: str) -> tuple[str, list[tuple[str, str]]]:
+    """Returns the code without them, and for each the line that opens it and its body."""
+    kept, documents, lines, ends = [], [], iter(code.split("\n")), set(map(str.strip, code.split("\n")))
     for line in lines:
         kept.append(line)
         for end in filter(ends.__contains__, _HERE_DOCUMENT.findall(line)):  # unlike the shift in $((1<<bits))
-            while next(lines, end).strip() != end:
-                pass
-    return "\n".join(kept)
+            body = []
+            while (inner := next(lines, end)).strip() != end:
+                body.append(inner)
+            documents.append((line, "\n".join(body)))
+    return "\n".join(kept), documents
+
+
+def without_here_documents(code: str) -> str:
+    return split_here_documents(code)[0]
 
 
 def is_login(interpreter: list[str]) -> bool:

@@ -24,6 +24,7 @@ from towline.client.templates import Templates
 from towline.protocol import api
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.jobs import ENDED, JobStatus
+from towline.protocol.steps import AFTER
 from towline.store.api import Writer
 from towline.store.tree import Progress
 from towline.store.tree_in import TreeUploader, hash_files
@@ -35,6 +36,11 @@ class _Member:
     asked: api.BranchMember
     files: dict[str, Path | bytes] = field(default_factory=dict)  # by their places in the job's directory
     modes: dict[str, int] = field(default_factory=dict)  # of the filled templates
+
+    @property
+    def has_content(self) -> bool:
+        """An empty file can only be a flag."""
+        return any(each.stat().st_size if isinstance(each, Path) else each for each in self.files.values())
 
 
 class BranchRequest:
@@ -134,7 +140,13 @@ class BranchRequest:
         assert parent.checkpoint and parent.inputs
         session, request = self._session, self.request
         request.root = parent.checkpoint.root
-        async with open_snapshot(session, replace(parent, snapshot=parent.checkpoint)):
+        async with open_snapshot(session, replace(parent, snapshot=parent.checkpoint)) as (_, snapshot):
+            if snapshot.step == AFTER and any(member.has_content for member in self._members):
+                raise Refusal(
+                    f"the newest checkpoint of job {parent.id} was taken in its `after` step, so its program would"
+                    " never read the changed files. Let it complete, and submit the members with"
+                    f" --input-from '{parent.id}:*'"
+                )
             reader = session.store.reader([*parent.checkpoint.sites, *filter(None, [request.uploaded_to])])
             destination = await read_destination(reader, request.root, parent.inputs.root, parent.datasets)
             for tree in filter(None, {tuple(each.files): each.asked.files for each in self._members}.values()):

@@ -228,6 +228,8 @@ class StopWaiting(Message):
 class ListReads(Message):
     """-> dict[int, int]: see `Workspace.input_reads_ns`."""
 
+    put: list[int] = []
+
 
 class SignalRanks(Message):
     """-> bool: whether the node has a rank that has not ended. They are parked, and take the signal as they go on."""

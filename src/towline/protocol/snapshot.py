@@ -65,6 +65,7 @@ class Snapshot(Record):
     unread: dict[int, bytes] = {}  # of a branch's changed files, those that nobody has read: their paths, by file id
     # The paths in `files` at which a put or a branch has laid something, each with the time that it got. Newest last.
     put: dict[bytes, int] = {}
+    put_logs: dict[int, str] = {}  # of such files, those that may hold the success text: a description, by file id
     looks: Digest | None = None  # its payload is a `Looks`. Only under a user's key
     script: ScriptState | None = None
     index: SnapshotIndex | None = None  # of a checkpoint of several nodes. Earlier releases wrote none

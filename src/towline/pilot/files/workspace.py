@@ -37,6 +37,7 @@ from towline.pilot.files.outside.outside_inputs import NOT_DATA, OutsideInputs
 from towline.pilot.files.outside.outside_locks import OutsideLocks
 from towline.pilot.files.owner.dropping import Dropping
 from towline.pilot.files.owner.looking import Looking
+from towline.pilot.files.owner.made_scripts import made_scripts
 from towline.pilot.files.owner.puts import Puts
 from towline.pilot.files.replica.changes import (
     Change,
@@ -344,14 +345,21 @@ class Workspace:
         self._exchange.flush()
         return None if entry is None or entry.flags & OUTSIDE else self._replica.model.inodes.get(entry.id)
 
-    def input_reads_ns(self) -> dict[int, int]:
-        """When a process of this node, or any before the last restart, first read each input. By the inputs' ids."""
-        reads, replica = {}, self._replica
-        for inode in filter(None, map(replica.model.peek, filter(is_input, replica.model.inodes))):
+    def input_reads_ns(self, put: Collection[int] = ()) -> dict[int, int]:
+        """When a process of this node, or any before the last restart, first read each input. By the inputs' ids.
+
+        `put` has the ids of further files to tell of. One that has gone may have been read, if its content ever came.
+        """
+        replica = self._replica
+        reads = {each: 0 for each in put if each not in replica.model.inodes and each not in self.unread.never_brought}
+        for inode in filter(None, map(replica.model.peek, (*filter(is_input, replica.model.inodes), *put))):
             shown = replica.attributes(inode.id) if replica.is_laid(inode.id) else None
             if inode.atime_ns != inode.btime_ns or (shown and shown.id == inode.id and shown.read_ns):
                 reads[inode.id] = inode.atime_ns if inode.atime_ns != inode.btime_ns or not shown else shown.read_ns
         return reads
+
+    async def made_scripts(self, most_bytes: int) -> list[str]:
+        return await made_scripts(self._replica, self.looking, most_bytes)
 
     def read_outside(self) -> list[bytes]:
         """The paths of the site's data that any node has read."""

@@ -255,6 +255,7 @@ class Cutter:
             lingered_s=0.0 if capture.final else capture.lingered_s,
             killed=sorted(self._gang.own.killed),
             put=self._gang.own.put,
+            put_logs=self._gang.own.put_logs,
             former_signals=self._gang.own.former_signals,
             in_use=sorted({path for node in nodes for path in node.in_use}),
             read_back=capture.delivery.read_back,

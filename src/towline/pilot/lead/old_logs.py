@@ -16,15 +16,17 @@ from typing import IO, Any
 
 from towline.batch.shells import interpreter_of, shell_among
 from towline.pilot.files.cuts.saved_files import in_job
+from towline.pilot.files.owner.puts import put_file_id
 from towline.pilot.files.replica.model import Inode
 from towline.pilot.lead.archives import CannotUnpack, holds_log_with
 from towline.pilot.lead.gang import Gang
 from towline.pilot.lead.traces import trace_pattern
-from towline.protocol.gang import ListReads
+from towline.protocol.gang import ListReads, PlaceFiles
 from towline.protocol.levels import Since
 from towline.protocol.software import COPIES
 from towline.store.tree import File, read_tree
 from towline.store.tree_content import StoredContent
+from towline.store.tree_put import read_put
 
 _BUFFER_BYTES = _SCRIPT_BYTES = 1 << 18
 _SOFTWARE = re.compile(rb"/(lib\w*|s?bin|share|etc|include|conda-meta|pkgs)/|\.(so[\d.]*|pyc?)$")
@@ -75,11 +77,41 @@ def _shell_code(given: Given) -> str:
     return ""
 
 
+def _describe(given: Given, text: str) -> str:
+    """Empty if it is no old log."""
+    try:
+        with contextlib.suppress(OSError), given.open() as file:  # it may be another site's
+            if holds_log_with(text, given.name, file):
+                return f"{given.name}, which already held that text"
+    except CannotUnpack:
+        return f"{given.name}, an archive that Towline cannot search for that text"
+    return ""
+
+
+def _opener(content: StoredContent, entry: File) -> Callable[[], IO[bytes]]:
+    loop = asyncio.get_running_loop()
+    return lambda: io.BufferedReader(_StoredFile(content, entry, loop), _BUFFER_BYTES)
+
+
+async def logs_among(put: PlaceFiles, nodes: Gang) -> dict[int, str]:
+    """As in `Snapshot.put_logs`. They are searched now, since the stores keep a put only until the next checkpoint."""
+    if not (check := nodes.launch.spec.success) or nodes.launch.level < Since.PUT_LOGS_ARE_OLD:
+        return {}
+    reader, logs = nodes.own.context.reader, {}
+    content = StoredContent([reader])
+    for path, entry in zip(put.paths, await read_put(reader, put.files), strict=True):
+        if isinstance(entry, File):
+            given = Given(path.decode(errors="backslashreplace"), _opener(content, entry))
+            if description := await asyncio.to_thread(_describe, given, check.text):
+                logs[put_file_id(put.key, path)] = description
+    return logs
+
+
 class OldLogs:
     def __init__(self, nodes: Gang, text: str, *, model_printed: bool) -> None:
         self.model_printed = model_printed  # the text, in a last step. Then no copy and no trace matters
         self._nodes, self._text, self._reader = nodes, text, nodes.own.context.reader
-        self._content, self._loop = StoredContent([self._reader]), asyncio.get_running_loop()
+        self._content = StoredContent([self._reader])
         self._traced: str | None = None
         self._given: list[Given] | None = None
         self._doubts: dict[Given, str] = {}
@@ -89,7 +121,7 @@ class OldLogs:
         for given in await self._all_given():
             if inode is None or given.first_read_ns <= inode.ctime_ns:
                 if given not in self._doubts:
-                    self._doubts[given] = await asyncio.to_thread(self._describe, given)
+                    self._doubts[given] = await asyncio.to_thread(_describe, given, self._text)
                 if self._doubts[given]:
                     yield given, self._doubts[given]
 
@@ -100,6 +132,8 @@ class OldLogs:
             return ""
         if self._traced is None:
             scripts = await asyncio.to_thread(list, filter(None, map(_shell_code, await self._all_given())))
+            if launch.level >= Since.TRACES_OF_MADE_SCRIPTS:
+                scripts += await self._nodes.own.files.made_scripts(_SCRIPT_BYTES)
             words = [word for program in launch.spec.programs for word in (" ".join(program.argv), *program.argv)]
             self._traced = await asyncio.to_thread(trace_pattern, self._text, words + scripts, launch.spec.env)
         return self._traced
@@ -109,29 +143,21 @@ class OldLogs:
             self._given = [each async for each in self._list_given()]
         return self._given
 
-    def _describe(self, given: Given) -> str:
-        """Empty if it is no old log."""
-        try:
-            with contextlib.suppress(OSError), given.open() as file:  # it may be another site's
-                if holds_log_with(self._text, given.name, file):
-                    return f"{given.name}, which already held that text"
-        except CannotUnpack:
-            return f"{given.name}, an archive that Towline cannot search for that text"
-        return ""
-
-    def _open(self, entry: File) -> IO[bytes]:
-        return io.BufferedReader(_StoredFile(self._content, entry, self._loop), _BUFFER_BYTES)
-
     async def _list_given(self) -> AsyncIterator[Given]:
-        spec, reads = self._nodes.launch.spec, await self._nodes.ask_all(ListReads(), dict[int, int])
+        spec, put_logs = self._nodes.launch.spec, self._nodes.own.put_logs
+        reads = await self._nodes.ask_all(ListReads(put=list(put_logs)), dict[int, int])
+        for file_id, description in put_logs.items():
+            if times_ns := [each[file_id] for each in reads if file_id in each]:
+                self._doubts[given := Given("", io.BytesIO, min(times_ns), file_id)] = description
+                yield given
         for file_id, entry in in_job(await read_tree(self._reader, spec.inputs)):
             if isinstance(entry, File) and (times_ns := [each[file_id] for each in reads if file_id in each]):
                 name = os.fsdecode(entry.path.removeprefix(b"work/"))
-                yield Given(name, functools.partial(self._open, entry), min(times_ns), file_id)
+                yield Given(name, _opener(self._content, entry), min(times_ns), file_id)
         for entry in (await read_tree(self._reader, spec.bundle)).entries if spec.bundle else ():
             is_data = entry.path.startswith(COPIES.encode()) and not _SOFTWARE.search(entry.path)
             if is_data and isinstance(entry, File):
-                yield Given(os.fsdecode(entry.path).removeprefix(COPIES), functools.partial(self._open, entry))
+                yield Given(os.fsdecode(entry.path).removeprefix(COPIES), _opener(self._content, entry))
         for outside in map(Path, map(os.fsdecode, self._nodes.own.files.read_outside())):
             if outside.is_file():
                 yield Given(str(outside), functools.partial(io.FileIO, outside))

@@ -15,7 +15,7 @@ import os
 from collections.abc import Iterator
 from pathlib import Path
 
-from towline.pilot.files.replica.counted_writes import IN_A_STEP, OF_THE_MODEL
+from towline.pilot.files.replica.counted_writes import IN_A_STEP, OF_THE_MODEL, PUT
 from towline.pilot.files.replica.model import InChunk, Inode
 from towline.pilot.lead.copies import copied_ranges
 from towline.pilot.lead.gang import Gang
@@ -143,7 +143,7 @@ async def _search_files(text: str, pattern: str, nodes: Gang, old_logs: OldLogs)
     if problem:
         return problem
     if not is_written:
-        return f"it did not write {pattern}: that is as it was among the inputs"
+        return f"it did not write {pattern}: that is as it was among the inputs, or as it was put"
     return f"{text!r} is not in {pattern}, as whole words that the job wrote"
 
 
@@ -180,13 +180,14 @@ def _input_files(entries: list[Entry], directory: bytes) -> dict[bytes, File]:
 
 
 def _kept_ranges(inode: Inode, inputs: list[Entry]) -> list[tuple[int, int]]:
-    """Where the file is still the input that it began as, under whatever name.
+    """Where the file is still the input or the put file that it began as, under whatever name.
 
     A model that empties its log and writes the same again has kept none, though a cut may give it the same chunk.
     """
     sent = inputs[input_index(inode.id)] if is_input(inode.id) and not inode.was_emptied else None
     if not isinstance(sent, File):
-        return []
+        spans = inode.counted.within() if inode.counted else []
+        return [(start, end) for start, end, period in spans if period == PUT]
     return [
         (start, end)
         for extent in sent.extents

@@ -7,7 +7,7 @@ So the job's own scripts say how such a line begins.
 import re
 from collections.abc import Collection, Iterator, Mapping
 
-from towline.batch.shells import without_here_documents
+from towline.batch.shells import is_shell_script, shell_among, split_here_documents
 
 _QUOTED = r"""'[^']*'|"(?:\\.|[^"\\])*+"|\\."""
 _COMMAND = re.compile(rf"#[^\n]*|((?:{_QUOTED}|(?<=\S)#|[^#;|&\n`])++)", re.S)  # a comment gives an empty one
@@ -18,6 +18,8 @@ _NAMED = re.compile(r"\b(\w+) ?=|\b(?:for|foreach|setenv) (\w+)")
 _CONDITION = re.compile(r"(if|while)\b")
 _USUAL_PROMPT = r"\++(\S+:\d+>)? "  # zsh adds the script and the line
 _SETS_PROMPT = re.compile(rf"(?:\bPS4([+:]?)=|\bsetenv PS4 +)((?:{_QUOTED}|[^\s;&|)])*+)", re.S)
+_WORD = re.compile(r"[\w./+-]+")
+_PASSES_ON = re.compile(r"\b(cat|tee|sed|tr|envsubst)\b(?!.*\.(awk|sed|py|pl|R|ncl)\b)")  # unless it writes a program
 # With any of these a trace has no prompt.
 _WITHOUT_PROMPT = re.compile(
     r"(?<![\w.])((set|(ba|da|k|z|t?c)?sh)( +-\w+| +-\w*o +\w+)* +(-\w*[vV]\w*|verbose|echo)"
@@ -27,7 +29,8 @@ _WITHOUT_PROMPT = re.compile(
 
 def trace_pattern(text: str, scripts: Collection[str], env: Mapping[str, str]) -> str:
     """A regular expression for what stands before the text on a line of a trace. Empty if no trace can hold it."""
-    code = [without_here_documents(script) for script in scripts]
+    parts = [part for script in scripts for part in _parts(script)]
+    code = [part for part, is_shells in parts if is_shells]
     commands = [command for each in code for command in _commands(each)]
     carriers = _carriers(text, commands, {name for name, value in env.items() if text in value})
     starts = "|".join(sorted({start for command in carriers for start in _starts(command, text)}))
@@ -35,9 +38,26 @@ def trace_pattern(text: str, scripts: Collection[str], env: Mapping[str, str]) -
         values = {"$PS4" * bool(adds) + value for each in scripts for adds, value in _SETS_PROMPT.findall(each)}
         prompts = "|".join([_USUAL_PROMPT, *map(_prompt, sorted(values | ({env["PS4"]} if "PS4" in env else set())))])
         return starts and rf"^({prompts})(\w+=\S* )*({starts})"
-    sources = (line.partition(text)[0].lstrip() for each in code for line in each.split("\n") if text in line)
-    verbatim = [rf"^\s*{re.escape(source)}$" for source in sources if re.search("['\"#]", source)]
+    verbatim = []
+    for part, is_shells in parts:
+        sources = (line.partition(text)[0].lstrip() for line in part.split("\n") if text in line)
+        sign_of_code = "['\"#]" if is_shells else "['\"#/]"
+        verbatim += [rf"^\s*{re.escape(source)}$" for source in sources if re.search(sign_of_code, source)]
     return "|".join([rf"(?<![A-Za-z_])({starts})"] * bool(starts) + verbatim)
+
+
+def _parts(script: str) -> Iterator[tuple[str, bool]]:
+    """Its code, and its here-documents, each with whether it is a shell's code. One that may be printed is left out."""
+    pending = [script]
+    while pending:
+        code, documents = split_here_documents(pending.pop())
+        yield code, True
+        for line, body in documents:
+            words = _WORD.findall(line)
+            if shell_among(words) or any(is_shell_script(word, body) for word in words):
+                pending.append(body)
+            elif not _PASSES_ON.search(line):
+                yield body, False
 
 
 def _prompt(value: str) -> str:

@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterable
 from towline.host.backoff import growing_waits
 from towline.host.tasks import Tasks, Wakeup
 from towline.pilot.lead.gang import Gang
+from towline.pilot.lead.old_logs import logs_among
 from towline.protocol import gang
 from towline.protocol.base import Digest, Refusal
 from towline.protocol.orders import EventsTaken, Report
@@ -77,6 +78,7 @@ class UserEvents:
         for plan in plans:
             if not isinstance(plan, Refusal):
                 self._note_laid(plan)
+                self._gang.own.put_logs = self._gang.own.put_logs | await logs_among(plan, self._gang)
                 await self._gang.ask_all(plan)
         return {put.key: str(plan) if isinstance(plan, Refusal) else "" for put, plan in zip(puts, plans, strict=True)}
 

@@ -86,6 +86,7 @@ class NodeIncarnation:
         self.sights: list[Sight] = []  # likewise
         self.killed: set[str] = set()  # likewise
         self.put: dict[bytes, int] = {}  # likewise
+        self.put_logs: dict[int, str] = {}  # likewise
         self.makers = makers = node_resources.makers
         self._claim = makers.claim_cores(self._spec.slots_of(launch.nodes[node].ranks), node_resources.slots)
         self._cleanup.callback(self.release_cores)
@@ -273,7 +274,7 @@ class NodeIncarnation:
             case gang.ListUnread():
                 return self.files.unread.remaining()
             case gang.ListReads():
-                return self.files.input_reads_ns()
+                return self.files.input_reads_ns(request.put)
             case gang.SignalRanks() | gang.PlaceFiles() | gang.CheckHandlers():
                 return await self._events.handle(request)
             case gang.CatchUp(allocate_s=allocate_s, copy_to=copy_to):
@@ -362,6 +363,7 @@ class NodeIncarnation:
             snapshot = decode_snapshot("the checkpoint", await self._reader.get_manifest(resume.root))
             snapshot = share_of(snapshot, self._launch, self.context.node)
             self.first_step, self.killed, self.put = snapshot.step, set(snapshot.killed), snapshot.put
+            self.put_logs = snapshot.put_logs
             if snapshot.unread:
                 self.files.unread.paths |= snapshot.unread
             if snapshot.looks and self.context.node == 0:

@@ -93,6 +93,14 @@ class Content:
                 self._request_with_read_ahead(file_id, start, end)
             await self._arrived.wait()
 
+    async def read_stored(self, file_id: int, start: int, into: bytearray) -> bool:
+        """Reads a range from the store and leaves it missing here. Returns False if the store does not have it all."""
+        for low, high, source in list(_by_piece(self._replica.model.inodes[file_id].sources, start, start + len(into))):
+            if not isinstance(source, InChunk) or (chunk := await self._get(source.chunk)) is None:
+                return False
+            into[low - start : high - start] = memoryview(chunk)[low - source.origin : high - source.origin]
+        return True
+
     def _request_with_read_ahead(self, file_id: int, start: int, end: int) -> None:
         missing = self._replica.missing.get(file_id)
         if missing and any(fetch == UNASKED for _, _, fetch in missing.within(start, end)):

@@ -166,6 +166,9 @@ class Looking:
                 replica.drain()
                 size_bytes, mtime_ns, version = inode.size, inode.mtime_ns, (inode.id, inode.shrinks)
                 data = bytearray(max(0, min(MAX_READ_BYTES, size_bytes - start)))
+                # A process must still have to ask for a branch's changed file, since that shows that it was read.
+                if inode.id in self._content.unread.paths and await self._content.read_stored(inode.id, start, data):
+                    break
                 try:
                     await self._content.bring(inode.id, start, start + len(data))
                 except NoLongerInPlace as error:
@@ -180,7 +183,15 @@ class Looking:
                 async with replica.entry(inode.id).lock:  # a write that the read has seen is in the log by then
                     replica.drain()
                 if not (missing := replica.missing.get(inode.id)) or not missing.within(start, start + len(data)):
-                    return FilePiece(data=bytes(data), size_bytes=size_bytes, mtime_ns=mtime_ns, version=version)
+                    break
+        return FilePiece(data=bytes(data), size_bytes=size_bytes, mtime_ns=mtime_ns, version=version)
+
+    async def first_bytes(self, file_id: int) -> bytes:
+        """Up to MAX_READ_BYTES, for the proxy itself. Empty if the file has gone."""
+        if inode := self._replica.model.inodes.get(file_id):
+            await self._replica.deferred.bring_name(*inode.links[0])
+        inode = self._replica.model.inodes.get(file_id)
+        return (await self._read(inode, 0)).data if inode else b""
 
 
 def _changed(request: ReadFile) -> Refusal:

@@ -13,10 +13,12 @@ from blake3 import blake3
 from towline.pilot.contracts import NodeContext
 from towline.pilot.files.coherence.content import Content
 from towline.pilot.files.replica.changes import Created, Removed
+from towline.pilot.files.replica.counted_writes import PUT
 from towline.pilot.files.replica.disk import past_sockets
 from towline.pilot.files.replica.model import InChunk, Inode, is_library
 from towline.pilot.files.replica.replica import Replica
 from towline.pilot.files.replica.sought import Sought
+from towline.pilot.files.replica.spans import Spans
 from towline.protocol.base import Digest, Refusal
 from towline.protocol.gang import PlaceFiles
 from towline.protocol.user_events import UserEvent
@@ -64,22 +66,30 @@ class Puts:
         self._sought.note_put(name)
         for directory in directories:
             parent = model.inodes[parent].children[directory]
+        must_be_read = put.must_be_read
         if old_id := model.inodes[parent].children.get(name):
+            must_be_read |= self._content.unread.take(old_id)
             replica.file_table.header.directory_moves += 1  # a call that has just missed a deferred file is repeated
             replica.remove_files([Removed(old_id, parent, name, put.time_ns)])
-            self._content.unread.paths.pop(old_id, None)
-        created = Created(_file_id(put.key, path), parent, name, _mode_of(entry), put.time_ns, is_afresh=True)
+        created = Created(put_file_id(put.key, path), parent, name, _mode_of(entry), put.time_ns, is_afresh=True)
         created.target = entry.target if isinstance(entry, Symlink) else b""
         with replica.modes.way_to(parent):
             model.change_names(created)
             inode, on_disk = model.inodes[created.id], model.path(created.id)
             if isinstance(entry, File):
                 _set_content(inode, entry)
-                if put.must_be_read and entry.size_bytes:  # an empty one can only be a flag
+                self._note_for_success_check(inode)
+                if must_be_read and entry.size_bytes:  # an empty one can only be a flag
                     self._content.unread.paths[inode.id] = path
             past_sockets(lambda: replica.place(inode, on_disk), replica.root_fd, on_disk)
         replica.show(model.inodes[parent])
         return inode.id
+
+    def _note_for_success_check(self, inode: Inode) -> None:
+        if check := self._context.launch.spec.success:
+            self._content.unread.never_brought.add(inode.id)
+            if check.file and inode.size and self._context.node == 0:
+                inode.counted = Spans.of([(0, inode.size, PUT)])
 
 
 def _set_content(inode: Inode, file: File) -> None:
@@ -96,6 +106,6 @@ def _mode_of(entry: Named) -> int:
     return (stat.S_IFREG if isinstance(entry, File) else stat.S_IFDIR) | entry.mode
 
 
-def _file_id(key: str, path: bytes) -> int:
+def put_file_id(key: str, path: bytes) -> int:
     """The same on every node, and in the range of the files that the job makes."""
     return int.from_bytes(blake3(key.encode() + b"\0" + path).digest(7)) | 1 << 62

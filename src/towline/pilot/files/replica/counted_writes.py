@@ -8,6 +8,7 @@ from towline.pilot.files.replica.spans import Spans
 # These stand for periods later than any other: that of the model's own writes, and that of other writes while one step
 # runs alone. That step's place is added to either, counting from 1.
 IN_A_STEP, OF_THE_MODEL = 1 << 29, 1 << 30
+PUT = 0  # stands for bytes that came with a put or a branch, since no write is noted with this period
 
 
 class SavedWrites(msgspec.Struct):

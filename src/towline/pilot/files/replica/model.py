@@ -288,9 +288,13 @@ class Model:
             if self.counted.period:
                 inode.counted = inode.counted or Spans()
                 inode.counted.set(change.start, change.end, self.counted.period_of(change))
+            elif inode.counted:
+                inode.counted.clear(change.start, change.end)
         else:
             for start, end in [(change.size, END)] if parts is None else parts:
                 inode.sources.clear(start, end)
+                if inode.counted:
+                    inode.counted.clear(start, end)
             inode.shrinks += change.size < inode.size
             inode.was_emptied |= not change.size
             inode.is_reserved &= bool(change.size)

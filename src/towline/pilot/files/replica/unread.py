@@ -16,13 +16,15 @@ class Unread:
         self._replica = replica
         self.paths: dict[int, bytes] = {}  # as in `Snapshot.unread`
         self._brought: set[int] = set()
+        self.never_brought: set[int] = set()  # files that were put in this incarnation, and that nobody here has needed
 
     def note_asked_for(self, file_id: int) -> None:
         if self._has_branchs_content(file_id):
             del self.paths[file_id]
 
     def note_brought(self, file_id: int) -> None:
-        """Readers need not ask from now on, as when it came for a static program or for `towline cat`."""
+        """Readers need not ask from now on, as when it came for a static program."""
+        self.never_brought.discard(file_id)
         if self._has_branchs_content(file_id):
             self._brought.add(file_id)
 
@@ -33,6 +35,11 @@ class Unread:
         self._replica.drain()
         inode = self._replica.model.inodes.get(file_id)
         return not (inode and inode.was_emptied)
+
+    def take(self, file_id: int) -> bool:
+        """For a file that a put is about to replace. Returns whether it had yet to be read."""
+        is_listed = self.paths.pop(file_id, None) is not None
+        return is_listed and not (file_id in self._brought and self._may_have_been_read(file_id))
 
     def remaining(self) -> list[int]:
         self._replica.drain()
