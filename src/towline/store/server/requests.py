@@ -401,6 +401,7 @@ class Requests:
             unreadable=bool(store.table.unreadable),
             sent_bytes=self.sender.sent_bytes,
             sent_to=dict(self.sender.sent_to),
+            homes=[self._fleet.network.home.reported_path],
             servers_up=1,
             highest_term=leader.term if leader else 0,
             highest_revision=leader.revision if leader else 0,
