@@ -14,7 +14,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import IO, Any
 
-from towline.batch.shells import interpreter_of, shell_among
+from towline.batch.shells import SCRIPT_FILE, interpreter_of, shell_among
 from towline.pilot.files.cuts.saved_files import in_job
 from towline.pilot.files.owner.puts import put_file_id
 from towline.pilot.files.replica.model import Inode
@@ -134,6 +134,8 @@ class OldLogs:
             scripts = await asyncio.to_thread(list, filter(None, map(_shell_code, await self._all_given())))
             if launch.level >= Since.TRACES_OF_MADE_SCRIPTS:
                 scripts += await self._nodes.own.files.made_scripts(_SCRIPT_BYTES)
+                copy = self._nodes.own.context.run_dir / SCRIPT_FILE  # a batch script runs from there, as no input
+                scripts.append(_shell_code(Given(SCRIPT_FILE, lambda: io.FileIO(copy.open(os.O_RDONLY)))))
             words = [word for program in launch.spec.programs for word in (" ".join(program.argv), *program.argv)]
             self._traced = await asyncio.to_thread(trace_pattern, self._text, words + scripts, launch.spec.env)
         return self._traced
