@@ -97,6 +97,14 @@ async def test_singleton_does_not_take_another_deployments_job_for_its_namesake(
     assert spec.queue.follows == {"5": "any"}
 
 
+@pytest.mark.parametrize(("followed", "kept"), [("1 1.0 inputs", []), ("1 2.0 inputs", ["1\n"])])
+async def test_a_lost_jobs_result_does_not_pass_for_that_of_an_earlier_leg(top, followed, kept):
+    first, second = [await played(top, "", f"echo {id} > result", name=f"{id} 1.0 inputs") for id in (1, 2)]
+    second.inputs.had = [1]
+    await fetch(first, top / "out")
+    assert [path.read_text() for path in await fetch(second, top / "out", identities={"1": followed})] == kept
+
+
 @pytest.mark.parametrize("seed", range(8))
 async def test_a_result_gives_way_only_to_a_descendant(top, seed):
     rng, jobs, ancestors, kept = random.Random(seed), {}, {}, set()

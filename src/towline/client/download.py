@@ -21,9 +21,9 @@ from towline.client.fetching.receipts import deployment_of
 from towline.client.fetching.record import Owner, count_if_whole, identity_of, prune_records
 from towline.client.fetching.view import written_directories
 from towline.client.session import Session
-from towline.host.tasks import for_each
-from towline.protocol.api import Pin
-from towline.protocol.base import Refusal
+from towline.host.tasks import batches, for_each
+from towline.protocol.api import GetJobs, Pin
+from towline.protocol.base import JobId, Refusal
 from towline.protocol.jobs import ENDED, JobStatus
 from towline.protocol.snapshot import Snapshot, decode_snapshot
 from towline.store.api import Reader, StoreError
@@ -33,6 +33,7 @@ from towline.store.tree_patterns import Patterns
 
 _PIN_S, _UNPIN_PATIENCE_S = 120.0, 1.0
 _JOBS_AT_ONCE = 8
+_STATUSES_AT_ONCE = 100
 
 T = TypeVar("T")
 
@@ -190,6 +191,8 @@ async def _write(session: Session, shared: Fetch, job: JobStatus, directory: Pat
             if (outside := await asyncio.to_thread(branch_writes.written_outside, inputs, output)).entries:
                 await write_job(shared, output_reader, identity, Tree([]), outside, directory / branch_writes.FOLDER)
             _confine(inputs.paths)
+        if inputs.paths and inputs.paths.directory != root:  # in its own directory, the receipts tell the jobs apart
+            await _identify(session, shared, list(map(str, inputs.had)))
         if shared.replays:
             inputs.supplied, inputs.given = sorted(set(inputs.supplied).difference(inputs.given)), []
         if delivered := Patterns([each.pattern for each in job.deliveries]):
@@ -203,6 +206,12 @@ async def _write(session: Session, shared: Fetch, job: JobStatus, directory: Pat
         for top in written:
             set_aside += await write(Path(os.fsdecode(top)), "", reader, part=part)
         return set_aside
+
+
+async def _identify(session: Session, shared: Fetch, ids: Sequence[JobId]) -> None:
+    for some in batches([id for id in ids if id not in shared.identities], _STATUSES_AT_ONCE):
+        jobs = await session.leader.call(GetJobs(ids=list(some), missing_ok=True), list[JobStatus])
+        shared.identities.update(dict.fromkeys(some, "") | {job.id: identity_of(job) for job in jobs})
 
 
 def _confine(paths: SubmitterPaths) -> None:

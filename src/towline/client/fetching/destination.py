@@ -65,6 +65,7 @@ class Fetch:
     may_go_on: bool = False  # the job can be resumed, so even after mirroring another fetch of it may follow
     own_jobs: set[str] = field(default_factory=set)  # those that the person who fetches has submitted
     rerun_of: dict[str, Sequence[JobId]] = field(default_factory=dict)  # by job: those whose results it replaces
+    identities: dict[JobId, str] = field(default_factory=dict)  # as in `Descent`. Empty for a job that is gone
     deployment: str = ""  # as in the jobs' receipts
     datasets: Sequence[str] = ()  # the directories of the sites' copies
     results: set[bytes] = field(default_factory=set)  # the real paths of the directories that the fetch fills
@@ -116,7 +117,7 @@ async def write_job(
     with naming(root):
         os.makedirs(root, exist_ok=True)
     earlier, parent = frozenset(map(str, inputs.had)), part.status.branched_from if part.status else ""
-    descent = Descent(job, fetch.rerun_of.get(job, ()), fetch.deployment, earlier, parent)
+    descent = Descent(job, fetch.rerun_of.get(job, ()), fetch.deployment, earlier, parent, fetch.identities)
     is_own_place = part.is_written_directory or bool(inputs.paths and inputs.paths.directory == root)
     async with taking_turns(root):
         arrival = None

@@ -12,8 +12,8 @@ import os
 import random
 import stat
 import struct
-from collections.abc import AsyncIterator, Iterator, Sequence
-from dataclasses import dataclass
+from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TypeVar
 
@@ -60,12 +60,15 @@ class Descent:
     deployment: str = ""  # as in the job's receipt
     earlier: frozenset[JobId] = frozenset()  # the jobs whose changes its inputs hold, such as a chain's earlier legs
     branched_from: JobId = ""  # it shares that job's first lines, but does not replace its results
+    identities: Mapping[JobId, str] = field(default_factory=dict)  # of those `earlier`: a lost job may share an id
 
     def repeats(self, job: str) -> bool:
         return is_earlier_try(job, self.job, self.rerun_of)
 
     def includes(self, written: Written) -> bool:
-        is_earlier = written.deployment == self.deployment and written.job.partition(" ")[0] in self.earlier
+        id = written.job.partition(" ")[0]
+        is_that_job = (self.identities.get(id) or written.job).split()[:2] == written.job.split()[:2]
+        is_earlier = id in self.earlier and written.deployment == self.deployment and is_that_job
         return is_earlier or written.job == self.job or self.repeats(written.job)
 
 
