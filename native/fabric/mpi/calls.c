@@ -14,7 +14,7 @@ static void *find_hidden(const char *name) {
 void *hidden_symbol(const char *name) {
     void *found = find_hidden(name);
     if (!found) die("the program calls MPI, but does not use " LIBRARY_NAME " as the rest of its job does");
-    return found;
+    return with_checks(name, found);
 }
 
 void *profilers_function(const char *name) {
@@ -187,6 +187,7 @@ EXPORT int PMPI_Finalize(void) {
     if (holds_transport) with_transport(transport_open);
     int error = WHILE_BLOCKING(WHILE_FREEING(EXCUSING_LEAKS(LIBRARY(MPI_Finalize))));
     end_world(false);
+    if (!error) after_finalize();
     if (holds_transport) with_transport(transport_close);
     return error;
 }

@@ -86,6 +86,9 @@ uint64_t matched_word_of(handle comm, int rank);
 void after_start(void); /* of MPI_Init, even if that has failed */
 void prepare_world(void);
 void before_finalize(void);
+void after_finalize(void);
+/* The hidden function of that name, or one that checks the arguments and then calls it. */
+void *with_checks(const char *name, void *function);
 void after_blocking_call(void);
 void let_library_progress(void);
 /* Calls the communicator's error handler. */

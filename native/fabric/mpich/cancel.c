@@ -64,8 +64,8 @@ static void name_wildcard(struct wildcard **posted, const int *request) {
 
 #define RECEIVES(name) \
     EXPORT int name(RECEIVE_PARAMETERS) { \
-        if (source != MPI_ANY_SOURCE) return NEXT(name)(RECEIVE_ARGUMENTS); \
-        return LISTING(NEXT(name)(RECEIVE_ARGUMENTS), request); \
+        if (source != MPI_ANY_SOURCE) return HIDDEN(name)(RECEIVE_ARGUMENTS); \
+        return LISTING(HIDDEN(name)(RECEIVE_ARGUMENTS), request); \
     }
 BOTH_NAMES(RECEIVES, Irecv)
 BOTH_NAMES(RECEIVES, Irecv_c)
@@ -73,7 +73,7 @@ BOTH_NAMES(RECEIVES, Irecv_c)
 #define PREPARES(name) \
     EXPORT int name(RECEIVE_PARAMETERS) { \
         if (source == MPI_ANY_SOURCE) has_persistent_wildcards = true; \
-        return NEXT(name)(RECEIVE_ARGUMENTS); \
+        return HIDDEN(name)(RECEIVE_ARGUMENTS); \
     }
 BOTH_NAMES(PREPARES, Recv_init)
 BOTH_NAMES(PREPARES, Recv_init_c)

@@ -57,6 +57,8 @@ void before_finalize(void) {
     call_when_freed(MPI_COMM_SELF, go_on_without_self);
 }
 
+void after_finalize(void) {}
+
 int builtin_size(handle type) { return (unsigned)type >> 24 == 0x4c ? type >> 8 & 0xff : 0; }
 
 int type_index(handle type) { return type & 0xff; }

@@ -14,6 +14,9 @@ enum origin { UNKNOWN, SAME, EARLIER, INTEL };
 enum origin origin(void);
 int current_split_type(int type);
 
+/* neighbours.c */
+int count_sources(handle comm);
+
 /* dynamic.c */
 extern __thread bool spawn_is_too_long;
 

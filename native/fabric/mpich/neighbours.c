@@ -23,6 +23,12 @@ static int *list_sources(handle comm, int *topology, int *count) {
     return list;
 }
 
+int count_sources(handle comm) {
+    int topology, count = 0;
+    free(list_sources(comm, &topology, &count));
+    return count;
+}
+
 /* For each room as this MPICH numbers them, the one that is to stand there. Null if none changes its place. */
 static int *choose_rooms(handle comm, enum form form, int *count) {
     static const char *_Atomic order;

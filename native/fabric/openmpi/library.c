@@ -40,6 +40,8 @@ int keep_advancing(void) { return 0; }
 
 void before_finalize(void) {}
 
+void *with_checks(const char *name, void *function) { return function; }
+
 BLOCKS(File_set_view)
 BLOCKS(Probe)
 BLOCKS(Waitall)

@@ -4,6 +4,22 @@
 
 static struct fi_ops_domain plain;
 static struct fid_ep endpoints[2];
+static int times_open[2];
+static struct fi_ops endpoint_calls;
+static int (*plain_close)(fid_t endpoint);
+
+static int close_once(fid_t endpoint) {
+    int *times = &times_open[(struct fid_ep *)endpoint - endpoints];
+    if (!*times) return 0;
+    --*times;
+    return plain_close(endpoint);
+}
+
+/* While the tool interface is open, MPI_Finalize leaves the endpoints open. The rank would not count as finalized. */
+void after_finalize(void) {
+    for (int i = 0; i < 2; i++)
+        while (times_open[i]) close_once(&endpoints[i].fid);
+}
 
 static int open_queue(struct fid_domain *domain, struct fi_cq_attr *attributes, struct fid_cq **out, void *context) {
     *out = attributes->format == FI_CQ_FORMAT_CONTEXT ? &access_queue : &message_queue;
@@ -15,6 +31,11 @@ static int open_endpoint(struct fid_domain *domain, struct fi_info *info, struct
     int error = plain.endpoint(domain, info, out, context);
     if (error) return error;
     *out = memcpy(&endpoints[is_for_accesses], *out, sizeof **out);
+    times_open[is_for_accesses]++;
+    endpoint_calls = *(*out)->fid.ops;
+    plain_close = endpoint_calls.close;
+    endpoint_calls.close = close_once;
+    (*out)->fid.ops = &endpoint_calls;
     if (is_for_accesses)
         open_accesses(*out);
     else
