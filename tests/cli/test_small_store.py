@@ -1,7 +1,9 @@
 """An output that a site cannot hold."""
 
 import json
+import os
 
+from tests.cli.test_output_turns import start_with_quotas
 from tests.support.lab import wait_until
 from towline.embedded import describe_local
 from towline.protocol.deployment import Timing
@@ -67,3 +69,18 @@ def test_half_the_copy_of_a_cut_makes_way_for_other_jobs_and_a_cut_that_fits_cou
     towline("wait", 2, "--timeout", "150s")
     (tmp_path / "go").touch()
     towline("checkpoint", 1)
+
+
+def test_an_older_checkpoint_makes_room_for_a_submission(towline, tmp_path):
+    start_with_quotas(towline, 55)
+    script = "for n in 0 1; do head -c 20M /dev/urandom > state; touch $0/done-$n; until [ -e $0/go-$n ]; do sleep 0.1"
+    options = ["--checkpoint-every", "1h", "--env", f"TOWLINE_WRITABLE={tmp_path}"]
+    towline("submit", "-n", 1, *options, "--", "sh", "-c", f"{script}; done; done", tmp_path)
+    wait_until((tmp_path / "done-0").exists)
+    towline("checkpoint", 1)
+    (tmp_path / "go-0").touch()
+    wait_until((tmp_path / "done-1").exists)
+    towline("hold", 1)
+    wait_until(lambda: stored_mb(towline) >= 20)
+    (towline.cwd / "input").write_bytes(os.urandom(25 << 20))
+    assert towline("run", "-n", 1, "--", "wc", "-c", "input").stdout == f"{25 << 20} input\n"

@@ -7,8 +7,7 @@ import itertools
 import os
 import secrets
 import stat
-from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
-from concurrent.futures import Executor
+from collections.abc import Callable, Collection, Iterable, Sequence
 from pathlib import Path
 
 import msgspec
@@ -29,9 +28,8 @@ from towline.protocol.jobs import JobSpec, JobStatus
 from towline.protocol.queue_job import Received
 from towline.protocol.settings import SETTINGS_FILE
 from towline.protocol.software import COPIES, KEYS_PATH
-from towline.store.api import Data, digest_of
 from towline.store.datasets.listing import encode_listing
-from towline.store.manifest import save_manifest
+from towline.store.null_writer import NullWriter
 from towline.store.tree import Progress
 from towline.store.tree_in import TreeUploader, hash_files
 from towline.store.tree_scan import Scanned, Scanner, mark_shared
@@ -96,7 +94,7 @@ class Submission:
             await asyncio.to_thread(_identify, members, is_repeat=is_known)
         datasets = await self._survey_datasets(progress)
         if is_known:  # the answer must not depend on the stores having room
-            specs = await _store(_Discarding(), members, scans, progress, with_bundles=False)
+            specs = await _store(NullWriter(), members, scans, progress, with_bundles=False)
             ids = await session.leader.call(Submit(key=key, specs=specs, uploaded_to="", repeat=True), list[JobId])
             if self._may_repeat:
                 await require_same_files(session, members, ids)
@@ -200,27 +198,6 @@ class Submission:
             queue.received = [now[each.directory] for each in queue.received]
 
 
-class _Discarding:
-    """A Writer that only works out the digests."""
-
-    async def put(self, data: Data) -> Digest:
-        return digest_of(data)
-
-    async def put_some(self, chunks: Iterator[Data], threads: Executor) -> list[tuple[Digest, int]]:
-        return [(digest_of(chunk), len(chunk)) for chunk in itertools.islice(chunks, 1)]
-
-    async def put_manifest(
-        self, payload: bytes, chunks: Iterable[Digest] = (), manifests: Iterable[Digest] = ()
-    ) -> Digest:
-        return await save_manifest(self.put, payload, chunks, manifests)
-
-    async def claim_anywhere(self, digests: Sequence[Digest]) -> set[Digest]:
-        return set(digests)
-
-    async def sync(self) -> None:
-        pass
-
-
 def _identify(members: Sequence[Member], *, is_repeat: bool) -> None:
     """Sets the ids by which a later submission under the key is known for a repeat."""
     ids: dict[frozenset[tuple[str, Path | bytes]], tuple[str, list[str]]] = {}
@@ -275,7 +252,7 @@ def _refuse_keys(scans: Iterable[Scanned], asked_for: Collection[str]) -> None:
 
 
 async def _store(
-    writer: SiteWriter | _Discarding,
+    writer: SiteWriter | NullWriter,
     members: Sequence[Member],
     scans: dict[_Sent, Scanned],
     progress: Progress | None,

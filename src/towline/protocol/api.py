@@ -22,12 +22,17 @@ class BeginUpload(Message):
     key: str
     sites: list[str] = []  # where the jobs may run
     home: str = ""  # the sender's. An admin's is hidden from fenced jobs
+    lacking_bytes: dict[str, int] = {}  # by site, from a client that has found them too full and waits for room
 
 
 class UploadPlan(Record):
     hold: str  # write under this hold, so that nothing is collected before Submit
     sites: list[str]  # stores, best first; write to any one
     stores: dict[str, list[str]] = {}  # the servers' addresses, which may be newer than the caller's file
+    key: str = ""  # as in the request
+    free_bytes: dict[str, int] = {}  # by site, as is the next
+    stored_bytes: dict[str, int] = {}
+    is_making_room: bool = False  # for `lacking_bytes`. The client asks again until this is false
 
 
 class Submit(Message):

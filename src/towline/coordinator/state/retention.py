@@ -15,6 +15,7 @@ from towline.coordinator.state.machine.events import ReportsOver
 from towline.coordinator.state.records import Job, Pin, Upload
 from towline.coordinator.state.replication import Replication
 from towline.coordinator.state.tied_events import put_roots
+from towline.coordinator.state.upload_room import UploadRoom
 from towline.protocol.base import Digest, Incarnation, Refusal
 from towline.protocol.jobs import JobSpec, Stored
 from towline.protocol.store import Hold, Keep
@@ -57,6 +58,7 @@ class Retention:
         self._used_at_s = dict.fromkeys(tables.uploads, context.now_s)  # of uploads
         self._pin_ends_s = {root: {"": context.now_s + pin.for_s} for root, pin in tables.pins.items()}  # by reader
         self._gone: dict[Incarnation, Stopwatch] = {}  # those that still have a hold
+        self.upload_room = UploadRoom(context, replication)
         self._first_held_cuts: dict[Incarnation, int] = {}
         self._look_at_s = context.now_s
 

@@ -18,7 +18,7 @@ A job's newest checkpoint never goes, nor the last stored cut that its next buil
 
 An output's second copy is not begun if it seems not to fit even after step 4. Steps 1 to 4 are taken while it waits,
 unless another site takes it or it would not fit even in an empty store. The same goes for a repair
-(`repair_room.py`), and for an output that no store has yet (`output_turns.py`).
+(`repair_room.py`), for an output that no store has yet (`output_turns.py`), and for an upload (`upload_room.py`).
 """
 
 import math
@@ -234,8 +234,10 @@ class Room:
 
     def _make_room(self, site: str, shortage_bytes: int) -> None:
         room, storage = self._sites[site], self._replication.storage[site]
-        is_needed = shortage_bytes > 0 or self._outputs.awaits_room_at(site)
-        if not (is_needed or self._replication.awaits_room_at(site)):
+        uploads = self._retention.upload_room
+        wanted_bytes = max(shortage_bytes, uploads.wanted_from_checkpoints(site))
+        is_needed = wanted_bytes > 0 or self._outputs.awaits_room_at(site)
+        if not (is_needed or uploads.awaits_room_at(site) or self._replication.awaits_room_at(site)):
             room.acted_at_s, room.is_exhausted, storage.keeps_caches = None, False, True
             self._spare_copies.leave(site)
             return
@@ -253,14 +255,15 @@ class Room:
         elif (
             self._spare_copies.free(site)
             or self._drop_stuck_cuts(site)
-            or (is_needed and self._drop_older_checkpoints(site, max(1, shortage_bytes)))
+            or (is_needed and self._drop_older_checkpoints(site, max(1, wanted_bytes)))
             or (storage.usage.full and self._replication.withdraw_stuck_cuts(site))
             or (storage.usage.full and self._replication.withdraw_stuck_copy(site))
         ):
             room.is_exhausted = False
             self._collect_soon(room, storage)
-        elif shortage_bytes:
-            room.is_exhausted = not self._copy_stored_cuts(site)
+        else:
+            uploads.note_exhausted(site)
+            room.is_exhausted = shortage_bytes > 0 and not self._copy_stored_cuts(site)
 
     def _collect_soon(self, room: _SiteRoom, storage: Storage) -> None:
         room.acted_at_s, storage.needs_room = self._context.now_s, True

@@ -305,7 +305,9 @@ class UserRequests:
             return not storage[site].reachable, storage[site].usage.full, site not in request.sites
 
         addresses = self.context.deployment.store_addresses
-        return api.UploadPlan(hold=name, sites=sorted(storage, key=rank), stores=addresses)
+        plan = api.UploadPlan(hold=name, sites=sorted(storage, key=rank), stores=addresses, key=request.key)
+        self.retention.upload_room.fill_in(plan, request.lacking_bytes)
+        return plan
 
     def _drain(self, who: Identity, request: api.Drain) -> None:
         if who.role != "admin":
