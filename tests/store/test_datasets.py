@@ -223,3 +223,14 @@ def test_bad_settings_are_explained(tmp_path, table, problem):
         file.write(f"\n{table}\n")
     with pytest.raises(Refusal, match=problem):
         dataset_uses(["era", "all"], Home(tmp_path).deployment, "")
+
+
+@pytest.mark.parametrize("target", ["other/.ssh", "account", "account/notes", "home/credentials/old", "home/logs"])
+async def test_a_link_in_the_place_of_a_dataset_leads_to_nothing_private(data, tmp_path, monkeypatch, target):
+    monkeypatch.setenv("HOME", str(tmp_path / "account"))
+    link, own = tmp_path / "link", shutil.copytree(data, tmp_path / "account/era")
+    service, _ = service_for(tmp_path, era=link, own=own)
+    link.symlink_to(shutil.copytree(data, tmp_path / target, dirs_exist_ok=True))
+    assert (await outcome_of_survey(service, "era")).startswith("denied: the dataset era cannot be")
+    link.unlink(), link.symlink_to(data)
+    assert [await outcome_of_survey(service, name) for name in ("era", "own")] == ["listed"] * 2

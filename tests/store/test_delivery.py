@@ -27,6 +27,7 @@ from towline.store.server.delivery.ledger import NOBODY, Ledger, LedgerIndex
 from towline.store.server.delivery.memory import Memory
 from towline.store.server.delivery.round import DeliveryRound
 from towline.store.server.in_place_reads import read_checked
+from towline.store.server.private import PrivatePlaces
 from towline.store.server.site_files import closing
 from towline.store.tree import Directory, Extent, File, Symlink, Tree, put_tree
 from towline.store.tree_content import StoredContent
@@ -38,7 +39,7 @@ class Site(MemoryStore):
         super().__init__()
         self.root, self.there = top / "root", top / "root/there"
         self.root.mkdir()
-        self.deliver_roots = [str(self.root)]
+        self.deliver_roots, self.private = [str(self.root)], PrivatePlaces(frozenset(), {})
 
     async def get(self, chunk):
         return read_checked(Piece.at(chunk), self.deliver_roots) if is_in_place(chunk) else await super().get(chunk)
@@ -67,7 +68,7 @@ class Site(MemoryStore):
         order = Round(target=target, ticket=1, roots=roots, inputs=inputs, **terms)
         order.given = ("listed" if given.given else "") if isinstance(given, Tree) else "all"
         with contextlib.ExitStack() as descriptors:
-            destination = Destination(order, self.deliver_roots, descriptors, memory.ledger)
+            destination = Destination(order, self.deliver_roots, self.private, descriptors, memory.ledger)
             memory.follow(destination.real, is_ledger_as_left=destination.ledger.is_as_left)
             counted = CountedFiles(roots, self, memory, asyncio.Semaphore(4))
             outcome = await DeliveryRound(order, destination, counted).deliver()

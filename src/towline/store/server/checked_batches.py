@@ -6,6 +6,8 @@ from typing import BinaryIO
 
 from blake3 import blake3
 
+from towline.store.server.site_calls import note_progress
+
 _LENGTH_BYTES, _HASH_BYTES = 8, 16
 
 
@@ -19,4 +21,5 @@ def read_batches(file: BinaryIO) -> Iterator[bytes]:
     while 0 < (length := int.from_bytes(file.read(_LENGTH_BYTES))) < most_bytes:
         if file.read(_HASH_BYTES) != blake3(data := file.read(length)).digest(_HASH_BYTES):
             return
+        note_progress()
         yield data

@@ -6,7 +6,7 @@ at a time. The refusal is the same whether the file is missing or differs.
 
 import contextlib
 import os
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterable, Iterator
 
 from towline.protocol.delivery import STATE_NAME
 from towline.protocol.deployment import USER_FIELD
@@ -35,23 +35,34 @@ def _copies_of(top: int, piece: Piece, real: bytes) -> Iterator[tuple[bytes, int
 
 def _is_below_a_root(top: int, real: bytes, roots: Collection[str]) -> bool:
     """A user's folder may be a link to another file system. Only destinations are read behind such a link."""
-    if site_files.root_above(real, (root.removesuffix(USER_FIELD) for root in roots)) is not None:
+    doubts, parts = list[OSError](), real.split(b"/")
+
+    def resolved(paths: Iterable[bytes]) -> Iterator[bytes]:
+        """A root that is out of reach matters only if the file lies below no other."""
+        for path in paths:
+            try:
+                yield site_files.real_root(path)
+            except OSError as error:
+                doubts.append(error)
+
+    tops = {root: os.fsencode(root.removesuffix(USER_FIELD)) for root in roots}
+    if any(is_within(real, each) for each in resolved(tops.values())):
         return True
-    parts = real.split(b"/")
-    for root in (each for each in roots if each.endswith(USER_FIELD)):
-        above = site_files.real_path(os.fsencode(root.removesuffix(USER_FIELD)))
-        for user in sorted(_names_at(top, above), key=lambda name: name not in parts):
-            if is_within(real, folder := site_files.real_path(above + b"/" + user)):
-                destinations = (parent for parent in parents_of(real) if is_within(parent, folder))
-                if any(_names_at(top, each + b"/" + STATE_NAME) for each in destinations):
-                    return True
+    for above in resolved(path for root, path in tops.items() if root.endswith(USER_FIELD)):
+        users = sorted(_names_at(top, above), key=lambda name: name not in parts)
+        for folder in resolved(above + b"/" + user for user in users):
+            destinations = (parent for parent in parents_of(real) if is_within(parent, folder))
+            if any(_names_at(top, each + b"/" + STATE_NAME) for each in destinations):
+                return True
+    if doubts:
+        raise doubts[0]
     return False
 
 
 def read_checked(piece: Piece, roots: Collection[str]) -> bytes:
     """It blocks, and reads only below `roots`, which may end in USER_FIELD."""
-    real = site_files.real_path(piece.path)
     try:
+        real = site_files.real_path(piece.path)
         with closing(site_files.open_top()) as top:
             for path, number in _copies_of(top, piece, real) if _is_below_a_root(top, real, roots) else ():
                 with contextlib.suppress(*ABSENT), closing(site_files.open_file(top, path)) as fd:

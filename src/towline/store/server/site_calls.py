@@ -9,8 +9,10 @@ shares with other places, and makes no further call until that one moves again. 
 
 import asyncio
 import contextlib
+import errno
 import threading
 from collections.abc import AsyncIterator, Awaitable, Callable
+from concurrent import futures
 from contextvars import ContextVar
 from dataclasses import dataclass
 from typing import Any, TypeVar, TypeVarTuple
@@ -29,6 +31,7 @@ Arguments = TypeVarTuple("Arguments")
 _threads = ThreadPool(4096, "site-files")  # made on demand; the callers' turns bound those that do not hang
 _this_thread = threading.local()
 _place: ContextVar["Place"] = ContextVar("place")
+_left_behind: dict[object, futures.Future[Any]] = {}  # the calls that `unless_stalled` has given up
 
 
 @dataclass(eq=False, slots=True)
@@ -114,6 +117,23 @@ def note_progress() -> None:
     """For a thread whose system call has just returned. Long work is thus told from work that hangs."""
     if call := getattr(_this_thread, "call", None):
         call.moved_at_s = now_s()
+
+
+def unless_stalled(look: Callable[[bytes], T], path: bytes) -> T:
+    """Blocks, but only for a few seconds. `look` must change nothing, since it may be left behind in its thread."""
+    if (key := (look, path)) not in _left_behind:
+        try:
+            looking = _threads.submit(look, path)
+        except RuntimeError:  # no thread can be started just now
+            return look(path)
+        for _ in range(_LOOKS_PER_STALL):
+            futures.wait([looking], SURELY_HUNG_S / _LOOKS_PER_STALL)
+            note_progress()  # the caller's own place is not to blame for this wait
+            if looking.done():
+                return looking.result()
+        _left_behind[key] = looking
+        looking.add_done_callback(lambda _: _left_behind.pop(key, None))
+    raise OSError(errno.ETIMEDOUT, "The file system does not answer", path)
 
 
 async def in_thread(work: Callable[[*Arguments], T], *arguments: *Arguments) -> T:

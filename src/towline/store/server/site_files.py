@@ -4,36 +4,18 @@ Users may change the directories there while the server works in them. So a path
 is checked, and it is then opened a name at a time, with no link followed.
 """
 
-import asyncio
 import contextlib
+import errno
 import os
 import stat
-from collections.abc import Callable, Iterable, Iterator
-from typing import TypeVar, TypeVarTuple
+from collections.abc import Iterator
 
-from towline.host.threads import ThreadPool
 from towline.protocol.lab import SITE_FILES_VARIABLE
 from towline.store.in_place import PIECE_BYTES
-from towline.store.server.site_calls import note_progress
-from towline.store.tree import follow_links, is_within
+from towline.store.server.site_calls import note_progress, unless_stalled
+from towline.store.tree import follow_links
 
-T = TypeVar("T")
-Arguments = TypeVarTuple("Arguments")
-
-_threads = ThreadPool(32, "site-files")  # its own, so that a hung file system does not hold up the store's disk
-
-
-async def in_thread(work: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
-    """If it is cancelled, it still waits for the thread, which may be using the caller's descriptors."""
-    running = asyncio.get_running_loop().run_in_executor(_threads, work, *arguments)
-    try:
-        return await asyncio.shield(running)
-    except asyncio.CancelledError:
-        while not running.done():
-            with contextlib.suppress(asyncio.CancelledError):
-                await asyncio.wait([running])
-        running.exception()  # nobody is left to hear of it
-        raise
+_NO_LINK = (errno.EINVAL, errno.ENOENT, errno.ENOTDIR, errno.EACCES, errno.ELOOP, errno.ENAMETOOLONG)
 
 
 def shown(path: bytes) -> str:
@@ -56,19 +38,31 @@ def open_top() -> int:
 
 
 def real_path(path: bytes) -> bytes:
-    """The root is the empty path."""
+    """The root is the empty path. Raises OSError if a file system on the way fails."""
 
     def link_at(place: bytes) -> bytes | None:
-        with contextlib.suppress(OSError):
+        note_progress()
+        try:
             return os.readlink(place[1:], dir_fd=top)
+        except OSError as error:
+            if error.errno not in _NO_LINK:
+                raise OSError(error.errno, error.strerror, path) from None
         return None
 
     with closing(open_top()) as top:
         return follow_links(path, link_at)
 
 
-def root_above(real: bytes, roots: Iterable[str]) -> bytes | None:
-    return next((root for each in roots if is_within(real, root := real_path(os.fsencode(each)))), None)
+def real_root(path: bytes) -> bytes:
+    """The same, for a path on a file system that the caller may not need. It also raises OSError if that hangs."""
+    return unless_stalled(real_path, path)
+
+
+def real_root_if_known(path: bytes) -> bytes:
+    """A path that is out of reach is taken as it is written. That opens no way through a link."""
+    with contextlib.suppress(OSError):
+        return real_root(path)
+    return path.rstrip(b"/")
 
 
 def open_directory(at: int, path: bytes, *, made_with: int | None = None) -> int:

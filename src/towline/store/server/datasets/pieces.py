@@ -93,6 +93,8 @@ class Pieces:
             at = self._places.open_top(request.name, top)
         except StoreError as error:
             return error if error.code == "unreachable" else StoreError(str(error), "moved")
+        except OSError as error:
+            return StoreError(f"the dataset {request.name} at {self._site} cannot be read: {error.strerror}")
         try:
             with closing(at), closing(site_files.open_file(at, request.path)) as fd:
                 data = site_files.read_piece(fd, request.number)

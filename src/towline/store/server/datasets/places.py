@@ -2,16 +2,16 @@
 
 import contextlib
 import os
-from pathlib import Path
 
 from towline.host.home import Home
 from towline.protocol.base import Refusal
+from towline.protocol.software import KEYS_PATH
 from towline.store.api import StoreError
 from towline.store.fleet import Fleet
 from towline.store.server import site_files
+from towline.store.server.private import PrivatePlaces
 from towline.store.server.site_calls import Place
 from towline.store.server.site_files import closing, shown
-from towline.store.tree import is_within
 
 
 def place_of(fleet: Fleet, name: str) -> Place:
@@ -25,6 +25,7 @@ class Places:
     def __init__(self, home: Home, site: str) -> None:
         self._home, self.site = home, site
         self._datasets, self._version = home.deployment.datasets, (0, 0)
+        self._private: PrivatePlaces | None = None
         self._problem = ""  # why the file could not be read again
 
     def paths_of(self, name: str) -> dict[str, str]:
@@ -64,14 +65,11 @@ class Places:
 
     def top_of(self, name: str) -> bytes:
         """The real path at this site. Every user may read what lies below it."""
-        top, home = site_files.real_path(os.fsencode(path := self.path_of(name))), self._home
-        site = home.deployment.sites[self.site]
-        private = [home.credentials, Path.home(), *(home.resolve(each.path) for each in site.stores)]
-        private += [home.resolve(each.path) for each in home.deployment.coordinators if each.site == self.site]
-        for each in private:
-            if is_within(site_files.real_path(bytes(each)), top):
-                raise StoreError(
-                    f"the dataset {name} cannot be {path} at {self.site}, since all users could then read {each}",
-                    "denied",
-                )
+        top = site_files.real_path(listed := os.fsencode(path := os.path.normpath(self.path_of(name))))
+        self._private = private = self._private or PrivatePlaces.find(self._home)
+        refusal = f"the dataset {name} cannot be {path} at {self.site}, since"
+        if secret := private.below(top) or (KEYS_PATH.search(os.fsdecode(top)) and top):
+            raise StoreError(f"{refusal} all users could then read {shown(secret)}", "denied")
+        if objection := private.objection(top, [listed]):
+            raise StoreError(f"{refusal} that {objection}", "denied")
         return top

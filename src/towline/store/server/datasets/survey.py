@@ -103,7 +103,7 @@ class Surveyor:
         if name == STATE_NAME or stat.S_ISSOCK(status.st_mode):
             return None
         listed = Listed(directory + b"/" + name, status.st_mode, mtime_of(status))
-        if KEYS_PATH.search(os.fsdecode(listed.path)):
+        if KEYS_PATH.search(os.fsdecode(self._top + listed.path)):
             return _give_up(listed, "holds keys, which all users could then read")
         if stat.S_ISLNK(status.st_mode):
             return self._as_link(listed, os.readlink(name, dir_fd=at))

@@ -1,6 +1,7 @@
 """A counted snapshot's files, as a delivery reads them."""
 
 import asyncio
+import os
 from collections import OrderedDict
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -16,7 +17,7 @@ from towline.store.in_place import PIECE_BYTES, count_pieces, digest_in
 from towline.store.paged.tree import decode_paged_tree
 from towline.store.server.delivery.memory import Memory
 from towline.store.server.delivery.named_pieces import NamedPieces
-from towline.store.server.site_files import in_thread
+from towline.store.server.site_calls import in_thread, turn
 from towline.store.tree import TREE_VERSION, Extent, File, Tree, cut_extent, decode_tree, read_tree, version_of
 from towline.store.tree_content import extents_within
 from towline.store.tree_namespace import Namespace
@@ -25,6 +26,7 @@ from towline.store.tree_patterns import Patterns
 
 _CHUNKS_KEPT = 8  # neighbouring small files share one
 _PIECES_AT_ONCE = 8
+_PIECES_PER_SYNC = 64  # one sync of a whole large file would take so long that it would pass for a hang
 
 Parts = list[tuple[int, memoryview]]  # a piece's data, each with its offset in the file. Holes lie between
 
@@ -88,9 +90,11 @@ class CountedFiles:
             if fd is not None:
                 for offset, data in parts:
                     write_all(fd, data, offset)
+                if not (number + 1) % _PIECES_PER_SYNC:
+                    os.fdatasync(fd)
             return hash_piece(parts, number, file.size_bytes)
 
-        async with self.room:
+        async with turn(self.room):
             return await in_thread(write, await self.read_piece(file, number))
 
     async def copy(self, file: File, fd: int | None = None) -> bytes:

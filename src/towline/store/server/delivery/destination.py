@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from towline.protocol.delivery import STATE_NAME, Round
 from towline.protocol.deployment import USER_FIELD
+from towline.protocol.software import KEYS_PATH
 from towline.store.api import digest_of
 from towline.store.in_place import Piece, digest_at
 from towline.store.server import site_files
@@ -24,6 +25,8 @@ from towline.store.server.delivery.copies import digests_in, has_pieces, hashed_
 from towline.store.server.delivery.ledger import Author, Entry, Ledger, LedgerIndex, Witness
 from towline.store.server.delivery.neighbours import EARLIER_JOBS, Neighbours
 from towline.store.server.in_place_reads import ABSENT, KEPT_PIECES
+from towline.store.server.private import PrivatePlaces
+from towline.store.server.site_calls import note_progress
 from towline.store.server.site_files import closing, names_in, open_directory, open_file, shown, status_at, sync_names
 from towline.store.times import both_times
 from towline.store.tree import is_within
@@ -93,7 +96,12 @@ def _lacking(entry: Entry, pieces: Iterable[tuple[int, str]]) -> list[tuple[int,
 
 class Destination:
     def __init__(
-        self, order: Round, roots: Collection[str], descriptors: contextlib.ExitStack, index: LedgerIndex
+        self,
+        order: Round,
+        roots: Collection[str],
+        private: PrivatePlaces,
+        descriptors: contextlib.ExitStack,
+        index: LedgerIndex,
     ) -> None:
         """`roots` may end in USER_FIELD."""
 
@@ -101,8 +109,13 @@ class Destination:
             return descriptors.enter_context(closing(open_directory(at, name, made_with=mode)))
 
         target, author = order.target, Author(int(order.target.job), order.seals, order.target.user)
-        real_roots = {each: site_files.real_path(os.fsencode(each.replace(USER_FIELD, target.user))) for each in roots}
         self.real = real = site_files.real_path(os.fsencode(target.directory))
+        listed = {each: os.fsencode(each.replace(USER_FIELD, target.user)).rstrip(b"/") for each in roots}
+        real_roots = {each: site_files.real_root_if_known(path) for each, path in listed.items()}
+        self._private, self._listed = private, [listed[each] for each in roots if is_within(real, real_roots[each])]
+        self._refuse_if_private(real)
+        if KEYS_PATH.search(os.fsdecode(real)):
+            raise PermissionError(errno.EACCES, "It leads into a folder of keys")
         self.is_private = any(is_within(real, real_roots[each]) for each in roots if each.endswith(USER_FIELD))
         self._top = descriptors.enter_context(closing(_open_within_roots(real, [*real_roots.values()], target.user)))
         self._all_states = folder(self._top, STATE_NAME, 0o777)
@@ -124,6 +137,10 @@ class Destination:
             self._seal(drafts)
         for name in drafts:  # nothing shows that they are still as they were written
             self._discard(name)
+
+    def _refuse_if_private(self, real: bytes) -> None:
+        if objection := self._private.objection(real, self._listed):
+            raise PermissionError(errno.EACCES, f"It {objection}")
 
     def _seal(self, drafts: set[bytes]) -> None:
         for name in filter(_DIGEST.fullmatch, names_in(self._pieces)):
@@ -155,6 +172,7 @@ class Destination:
         directory, _, name = path.rpartition(b"/")
         if STATE_NAME in path.split(b"/"):
             raise PermissionError(errno.EACCES, "Towline uses that name itself")
+        self._refuse_if_private(self.place_of(path))
         try:
             with closing(open_directory(self._top, directory)) as at:
                 return status_at(at, name)
@@ -304,6 +322,7 @@ class Destination:
     def delete_pieces(self, digests: Iterable[str]) -> None:
         for digest in digests:
             os.unlink(digest, dir_fd=self._pieces)
+            note_progress()
 
     def close(self) -> None:
         """Leaves the list of the job's own files, which a rerun or a later job needs, and the pieces that are kept."""

@@ -14,7 +14,8 @@ from towline.store.server.delivery.copies import in_the_way
 from towline.store.server.delivery.destination import Destination
 from towline.store.server.delivery.ledger import Entry
 from towline.store.server.delivery.matches import Match
-from towline.store.server.site_files import in_thread, real_path
+from towline.store.server.site_calls import in_thread
+from towline.store.server.site_files import real_path
 from towline.store.tree import File, is_within
 
 

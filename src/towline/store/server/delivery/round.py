@@ -19,7 +19,8 @@ from towline.store.server.delivery.judging import Found, Judge
 from towline.store.server.delivery.ledger import ENTRIES_PER_BATCH, Entry
 from towline.store.server.delivery.matches import Match, OtherNames, find_matches
 from towline.store.server.delivery.neighbours import EARLIER_JOBS
-from towline.store.server.site_files import closing, in_thread, shown
+from towline.store.server.site_calls import in_thread, turn
+from towline.store.server.site_files import closing, shown
 from towline.store.tree import File
 from towline.store.tree_out import write_all
 from towline.store.tree_patterns import Patterns
@@ -161,7 +162,7 @@ class DeliveryRound:
             """A copy, which does not keep its whole chunk in memory."""
             return [(at, memoryview(bytes(data))) for at, data in await self._counted.read_piece(match.file, 0)]
 
-        async with self._counted.room:
+        async with turn(self._counted.room):
             await in_thread(draft_all, [await read(match) for match in matches])
         return drafts
 

@@ -6,6 +6,7 @@ import itertools
 from collections import OrderedDict
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from weakref import WeakValueDictionary
 
 from towline.protocol.base import Digest, Refusal
 from towline.protocol.delivery import Delivered, DeliveredFile, ListDelivered, Round, roots_for
@@ -23,7 +24,9 @@ from towline.store.server.delivery.matches import OtherNames
 from towline.store.server.delivery.memory import Memory
 from towline.store.server.delivery.round import DeliveryRound
 from towline.store.server.in_place_reads import read_checked
-from towline.store.server.site_files import in_thread
+from towline.store.server.private import PrivatePlaces
+from towline.store.server.site_calls import Place, in_thread, turn
+from towline.store.server.site_files import shown
 from towline.store.tree_patterns import Patterns
 
 _PIECES_IN_MEMORY = 32  # for all rounds, and as many for reads
@@ -38,6 +41,7 @@ _Offers = dict[Digest, tuple[Offer, OtherNames, Witness]]  # by root, each with 
 
 @dataclass
 class _Job:
+    place: Place  # named after the destination whose round has the turn
     turn: asyncio.Lock = field(default_factory=asyncio.Lock)
     newest: tuple[int, int] = (0, 0)  # the term and the ticket
     offers: dict[str, _Offers] = field(default_factory=dict)  # by directory
@@ -50,36 +54,48 @@ class DeliveryService:
         self._memories: OrderedDict[tuple[str, ...], tuple[Memory, int]] = OrderedDict()  # with their sizes
         self._rounds = asyncio.Semaphore(_ROUNDS_AT_ONCE)
         self._pieces, self._chunks, self._reads = (asyncio.Semaphore(_PIECES_IN_MEMORY) for _ in range(3))
+        self._being_read = WeakValueDictionary[str, Place]()  # by folder
+        self._private: PrivatePlaces | None = None
+
+    def _place_at(self, folder: str) -> Place:
+        return Place(f"{folder} at {self._site}", self._fleet.network.deployment.timing.lease_s, self._fleet.background)
+
+    def _place_for_reads(self, folder: str) -> Place:
+        return self._being_read.setdefault(folder, self._place_at(folder))
 
     async def read(self, address: str) -> bytes:
-        async with self._reads:
-            roots = roots_for(self._fleet.network.deployment, self._site, USER_FIELD)
-            return await in_thread(read_checked, Piece.at(address), roots)
+        piece, roots = Piece.at(address), roots_for(self._fleet.network.deployment, self._site, USER_FIELD)
+
+        async def read() -> bytes:
+            async with turn(self._reads):
+                return await in_thread(read_checked, piece, roots)
+
+        return await self._place_for_reads(shown(piece.path.rpartition(b"/")[0])).run(read)
 
     async def deliver(self, term: int, order: Round) -> Delivered:
-        """The round goes on if the caller goes, so that a new leader does not begin a large file again."""
-        result = await asyncio.shield(self._fleet.background.start(self._take_turn(term, order)))
-        if isinstance(result, StoreError):
-            raise result
-        return result
+        """The round goes on if the caller goes, so that a new leader does not begin a large file again.
 
-    async def _take_turn(self, term: int, order: Round) -> Delivered | StoreError:
+        It also keeps the job's turn while its destination hangs. Later rounds are then refused at once.
+        """
         target = order.target
-        self._jobs[target.owner] = job = self._jobs.pop(target.owner, None) or _Job()
-        if len(self._jobs) > _JOBS_REMEMBERED and not next(iter(self._jobs.values())).turn.locked():
-            self._jobs.popitem(last=False)
+        self._jobs[target.owner] = job = self._jobs.pop(target.owner, None) or _Job(self._place_at(target.directory))
+        if len(self._jobs) > _JOBS_REMEMBERED:
+            self._jobs.pop(next((owner for owner, each in self._jobs.items() if not each.turn.locked()), ""), None)
         job.newest = max(job.newest, (term, order.ticket))
-        async with job.turn, self._rounds:
+        return await job.place.run(lambda: self._take_turn(job, term, order))
+
+    async def _take_turn(self, job: _Job, term: int, order: Round) -> Delivered:
+        target = order.target
+        async with job.turn, turn(self._rounds):
+            job.place.name = f"{target.directory} at {self._site}"
             if job.newest > (term, order.ticket):
-                return StoreError("a later round of the delivery has been ordered")
+                raise StoreError("a later round of the delivery has been ordered")
             try:
                 return await self._carry_out(order, job.offers.setdefault(target.directory, {}))
             except OSError as error:
-                return StoreError(f"{target.directory} at {self._site}: {error.strerror or error}", "denied")
+                raise StoreError(f"{target.directory} at {self._site}: {error.strerror or error}", "denied") from None
             except Refusal as refusal:
-                return StoreError(str(refusal), "invalid")
-            except StoreError as error:
-                return error
+                raise StoreError(str(refusal), "invalid") from None
 
     async def _carry_out(self, order: Round, offers: _Offers) -> Delivered:
         target, others = order.target, order.inputs.sites if order.inputs else []
@@ -87,8 +103,9 @@ class DeliveryService:
         reader = self._reader_for(list(dict.fromkeys([*order.roots[0].sites, *others])))
         counted = CountedFiles(order.roots, reader, memory, self._pieces)
         roots = roots_for(self._fleet.network.deployment, self._site, USER_FIELD)
+        self._private = private = self._private or await in_thread(PrivatePlaces.find, self._fleet.network.home)
         with contextlib.ExitStack() as descriptors:
-            destination = await in_thread(Destination, order, roots, descriptors, memory.ledger)
+            destination = await in_thread(Destination, order, roots, private, descriptors, memory.ledger)
             memory.follow(destination.real, is_ledger_as_left=destination.ledger.is_as_left)
             delivery = DeliveryRound(order, destination, counted)
             try:
@@ -119,11 +136,11 @@ class DeliveryService:
         return NearestReader(self._fleet, sites, self._chunks, Urgency.PERIODIC, lambda: None)
 
     async def list_delivered(self, request: ListDelivered) -> list[DeliveredFile]:
-        job = self._jobs.get(request.target.owner) or _Job()
-        if (offered := job.offers.get(request.target.directory, {}).get(request.root)) is None:
+        job = self._jobs.get(request.target.owner)
+        if not job or (offered := job.offers.get(request.target.directory, {}).get(request.root)) is None:
             raise StoreError("it has restarted since that delivery")
         offer, names, witness = offered
-        if not await in_thread(witness.is_intact):
+        if not await self._place_for_reads(request.target.directory).run(lambda: in_thread(witness.is_intact)):
             raise StoreError("the destination has gone since that delivery")
         try:
             taken = Patterns(request.taken)
