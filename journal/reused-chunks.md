@@ -28,6 +28,8 @@ and a member with 4 TB would have them read 8 TB for each cut.
 Now a site hashes a cut's new chunks, any that it has not hashed for a day, and of the rest the 64 MB that have gone longest unchecked. That is 134 MB for both sites
 (`tests/store/test_bytes_read.py`), whatever the size of the output. A root of up to 64 MB is treated exactly as before, so both auditors and all fault tests stay as they were.
 
+New chunks have since been [read back](bugs/copy-counts-before-it-is-read-back.md), so the first point below no longer holds.
+
 **The trade: damage may cost time, never an answer.** A large checkpoint can now count while one site's copy of an old chunk has been silently damaged for up to a day.
 
 - The same holds for a new chunk that a server hashed as it arrived. It is not read back, even if the cut has taken longer than a lease. A cut of 160 MB counted with a bit flipped in its newest file.

@@ -1,6 +1,7 @@
 """How much of their disks the stores read to count a cut or an output."""
 
 import asyncio
+import os
 import sqlite3
 from contextlib import closing
 from pathlib import Path
@@ -10,8 +11,9 @@ import pytest
 from tests.store.steps import CUT, assert_readable, failure, write
 from tests.store.test_copies import flip_a_bit
 from tests.support.stores import Stores
+from towline.host.tasks import batches
 from towline.protocol.deployment import LinkConfig, Timing
-from towline.store.api import MAX_CHUNK_BYTES
+from towline.store.api import MAX_CHUNK_BYTES, digest_of
 from towline.store.server.roots import RECHECKED_BYTES
 
 
@@ -38,7 +40,26 @@ async def test_the_source_reads_a_root_once_at_any_rate(tmp_path, bytes_s, how):
         root, _ = await write(stores.client("a"), "a", sizes=(sizes := [MAX_CHUNK_BYTES] * 16))
         at_source, at_target = await bytes_read(stores, root, **{how: True})
         # The first messages of an output may leave before the source has heard that they are to be hashed again.
-        assert 1.0 <= at_source / sum(sizes) < (1.05 if how == "is_cut" else 1.5) and at_target < 0.05 * sum(sizes)
+        assert 1.0 <= at_source / sum(sizes) < (1.05 if how == "is_cut" else 1.5)
+        assert 1.0 <= at_target / sum(sizes) < 1.05
+
+
+@pytest.mark.parametrize("at_once", [1, 20], ids=["as files", "in large writes"])
+async def test_no_copy_counts_until_it_has_been_read_back(tmp_path, at_once):
+    async with Stores(tmp_path, servers=1, lease_s=600) as stores:
+        chunks = {digest_of(data): data for data in map(os.urandom, [MAX_CHUNK_BYTES] * 20)}
+        for site in "ab":
+            writer = stores.client(site).writer(site, CUT)
+            for some in batches(list(chunks.values()), at_once):
+                await asyncio.gather(*map(writer.put, some))
+                await writer.sync()
+            root = await writer.put_manifest(b"root", chunks)
+            await writer.sync()
+        for blob in stores.blobs("b"):  # as if the disk had stored other bytes than it was given
+            flip_a_bit(blob, silently=True)
+        await stores.admin().make_durable(root, "b", ["a"], is_cut=True)
+        stores.kill("a", 0)
+        await assert_readable(stores.client("b"), chunks)
 
 
 async def test_a_source_reads_by_itself_once_the_copy_has_failed(tmp_path):

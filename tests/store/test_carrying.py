@@ -59,7 +59,7 @@ async def assert_whole_at_b(stores):
     await assert_readable(stores.client("b"), stores.chunks)
 
 
-async def test_what_nodes_fetch_is_neither_written_nor_read_by_their_servers(stores):
+async def test_what_nodes_fetch_is_read_back_once_by_their_servers_and_not_written(stores):
     digests = list(stores.chunks)
     shares = [(await next_node(stores, share), share) for share in (digests[::2], digests[1::2])]
     before = disk_bytes(stores, "a")[0], *disk_bytes(stores, "b")
@@ -68,7 +68,7 @@ async def test_what_nodes_fetch_is_neither_written_nor_read_by_their_servers(sto
     source_read, read, written = ((new - old) / SIZES[0] for new, old in zip(after, before, strict=True))
     taken = [{each: bytes(cargo.take(each)) for each in share if each in cargo} for cargo, share in shares]
     assert all(some and some.items() <= stores.chunks.items() for some in taken)
-    assert source_read < 130 and read < 5 and written < 110 - sum(map(len, taken))
+    assert source_read < 130 and len(digests) <= read < len(digests) + 5 and written < 110 - sum(map(len, taken))
     await assert_whole_at_b(stores)
 
 

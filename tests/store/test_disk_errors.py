@@ -58,7 +58,7 @@ async def test_the_only_copy_outlasts_reads_that_fail(tmp_path, reads):
         assert (await failure(admin.make_durable(root, "a", ["a"]))).code == "unreachable"
         collected = await admin.collect("a", keep)
         assert (collected.incomplete, collected.doubtful) == ([], [root])
-        assert "cannot read 1 of its chunks" in (await admin.usage("a")).problem
+        assert f"cannot read {len(files)} of its chunks" in (await admin.usage("a")).problem
         reads.fail_reads(None)
 
         async def is_well():

@@ -171,3 +171,10 @@ async def test_one_file_that_hangs_is_replaced_and_does_not_stop_its_server_for_
         await problem_at_a(admin, lambda problem: not problem)
         stores.kill("b", 0)
         await assert_readable(stores.client("a"), chunks)
+
+
+async def test_a_copy_that_cannot_be_read_back_is_given_up(deployment):
+    async with deployment("ab", 1) as (stores, disk):
+        root, _ = await write(stores.client("b"), "b")
+        disk.fail_reads(chunks_at_a(stores))
+        assert (await failure(stores.admin().make_durable(root, "a", ["b"], is_cut=True))).code == "unreachable"

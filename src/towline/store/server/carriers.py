@@ -1,6 +1,6 @@
 """Nodes that fetch a part of a copy in this server's place, because they are about to fill ranks from it.
 
-Such a chunk then passes no store host at this site, and is not read back from the storage.
+Such a chunk then reaches the ranks through no store host at this site. The server reads it back before it counts.
 
 1. The server still decides what is fetched, from whom and when, and reserves the room. A node only runs errands.
 2. The node hashes each chunk as it arrives, writes it to a pack in the server's directory, and syncs that, just as the

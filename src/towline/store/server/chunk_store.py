@@ -230,7 +230,7 @@ class ChunkStore:
 
     async def write_files(self, chunks: dict[Digest, Data], index: Callable[[list[Row]], Awaitable[None]]) -> None:
         """Writes a file for each large chunk, and then calls `index` with the rows of all the chunks."""
-        inline, began_s = self.blobs.inline_below_bytes, now_s()
+        inline = self.blobs.inline_below_bytes
         rows = [Row(digest, len(data), None, None, data) for digest, data in chunks.items() if len(data) < inline]
         large = [digest for digest, data in chunks.items() if len(data) >= inline]
 
@@ -244,7 +244,6 @@ class ChunkStore:
                 for outcome in await asyncio.gather(*map(write_blob, large), return_exceptions=True):
                     if outcome:
                         raise outcome
-                self.inspector.note_hashed(rows, began_s)
                 await index(rows)
             except StoreError as error:
                 if error.code == "full":  # after any other error, the index may name them

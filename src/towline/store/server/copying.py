@@ -24,6 +24,7 @@ from towline.store.remote import Server
 from towline.store.server.arrivals import Arrivals
 from towline.store.server.chunk_store import ChunkStore
 from towline.store.server.fetching import WRITES_AT_ONCE, Batch, Fetcher
+from towline.store.server.inspection import TRUSTED_S
 from towline.store.server.precedence import FirstSeen, Rank
 from towline.store.wire import Chunks
 
@@ -148,7 +149,8 @@ class Puller:
             await together(map(fetch_all, copy.batches.values()))
             await self._fetcher.await_arrivals(missing, request.urgency)
             asked_at_s = now_s()
-            missing = await self._missing(missing, None)
+            # `roots.py` reads them back, and gives up after a few tries at a disk that spoils all that it is given.
+            missing = await self._missing(missing, None, math.inf)
 
     async def _missing_at_site(self, digests: Sequence[Digest], hold: Hold | None) -> list[Digest]:
         """The chunks that no server of this site has. Another server may have taken some before it filled up."""
@@ -158,8 +160,10 @@ class Puller:
         beside, _ = await self._fleet.locate(missing, [server for server in others if not server.is_hung()])
         return [digest for digest in missing if digest not in beside]
 
-    async def _missing(self, digests: Sequence[Digest], hold: Hold | None) -> list[Digest]:
-        have = await self._store.claim(digests, hold)
+    async def _missing(
+        self, digests: Sequence[Digest], hold: Hold | None, hashed_within_s: float = TRUSTED_S
+    ) -> list[Digest]:
+        have = await self._store.claim(digests, hold, hashed_within_s)
         return [digest for digest in dict.fromkeys(digests) if digest not in have]
 
     async def _find_holders(

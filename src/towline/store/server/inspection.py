@@ -4,7 +4,7 @@ import contextlib
 import errno
 import math
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from typing import NamedTuple
 
 from towline.host.clock import now_s
@@ -55,12 +55,12 @@ class Inspector:
         key, (newer, older) = hash((row.blob, row.stamp)), self._hashed_at_s
         return newer.get(key) or older.get(key, -math.inf)
 
-    def note_hashed(self, rows: Iterable[Row], at_s: float) -> None:
+    def _note_hashed(self, row: Row, at_s: float) -> None:
+        """Only a read past the cache is a check of the copy. The hash on receipt checks only the network."""
         if len(self._hashed_at_s[0]) > _MOST_REMEMBERED:
             self._hashed_at_s = {}, self._hashed_at_s[0]
-        hashed = [(row, at_s) for row in rows if row.blob]
-        self._hashed_at_s[0].update({hash((row.blob, row.stamp)): at_s for row, _ in hashed})
-        self._unrecorded.extend(hashed)
+        self._hashed_at_s[0][hash((row.blob, row.stamp))] = at_s
+        self._unrecorded.append((row, at_s))
 
     def read(self, row: Row, *, cached: bool = True) -> Finding:
         """Only the second try is believed: a cache may hold a wrong page, or a stale "no such file"."""
@@ -81,7 +81,7 @@ class Inspector:
                 if len(data) != row.size:
                     return Finding(row, absent=True)
                 if not use_cache:
-                    self.note_hashed([row._replace(stamp=stamp or row.stamp)], began_s)
+                    self._note_hashed(row._replace(stamp=stamp or row.stamp), began_s)
                 return Finding(row, data, stamp)
             finding = Finding(row, damaged=True)
         return finding

@@ -8,7 +8,6 @@ import asyncio
 import contextlib
 from collections.abc import Iterator
 
-from towline.host.clock import now_s
 from towline.host.tasks import Tasks, Wakeup, uninterrupted
 from towline.protocol.base import Digest
 from towline.protocol.carrying import Done, FetchInto, FinishPack, Way
@@ -32,7 +31,6 @@ class OwnPack:
         self._taking = contextlib.ExitStack()
         for name in (self._directory, self._name):
             self._taking.enter_context(store.packs.taking(name))
-        self._began_s = now_s()
         self.is_open = True
         self._writers = self._expected_bytes = self._expected_chunks = 0
         self._changed = Wakeup()
@@ -71,7 +69,7 @@ class OwnPack:
                 self.is_open = False
                 await self._changed.until(lambda: not self._writers)
                 if finished := await self._finish():
-                    await packs.index(self._name, *finished, self._hold, self._began_s)
+                    await packs.index(self._name, *finished, self._hold, proven=True)
         except StoreError as error:
             with contextlib.suppress(StoreError):  # then the next audit finds it
                 await packs.remove(self._name)

@@ -153,18 +153,17 @@ class Packs:
         size_bytes: int,
         stamp: str,
         hold: Hold | None,
-        hashed_at_s: float | None = None,
+        *,
+        proven: bool = False,
     ) -> None:
-        """`hashed_at_s`: for a pack whose chunks this server has hashed as it wrote them."""
+        """`proven`: for a pack whose chunks this server has hashed as it wrote them."""
 
         def add_pack(db: sqlite3.Connection) -> None:
             db.execute("INSERT OR IGNORE INTO packs VALUES (?, ?)", (pack, size_bytes))
 
         self._thinned.add(pack)  # some of its chunks may be here already
         rows = [Row(place.digest, place.size, str(place), stamp) for place in places]
-        if hashed_at_s is not None:
-            self._store.inspector.note_hashed(rows, hashed_at_s)
-        await self._store.insert(rows, hold, proven=hashed_at_s is not None, also=add_pack)
+        await self._store.insert(rows, hold, proven=proven, also=add_pack)
         for place in places if self.unindexed else ():
             self.unindexed.pop(place.digest, None)
 

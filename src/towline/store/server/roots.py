@@ -7,7 +7,7 @@ A site confirms a root only if it has hashed each of the root's chunks lately:
 - For a cut, within a day. The 64 MB that have gone longest unchecked are treated like inputs, so silent damage is not
   reused in one checkpoint after another. journal/reused-chunks.md has the trade.
 
-A server hashes a chunk as it receives it, and that counts as a check.
+Only a read from the server's own disk counts as a check, so each new copy is read back.
 """
 
 import asyncio
