@@ -9,3 +9,10 @@ Those that were the product's have their own files, such as [equal-writes-use-up
 | `pilot/test_random_scripts.py` | Slurm's own `srun -i in.%t` hung, in the run that gives the expected answer. | A second run for Slurm was tried first, but under load it hung in 9 of 14 calls. Under Slurm each task now opens that file itself. Towline's side is unchanged. |
 | `network/test_verbs.py` | One guest of about 25 was still spinning after half an hour, though nearly every wait inside it has a limit. Its console was lost, since pytest's limit came first. The suspect is qemu 7.2's emulation with several threads; that is not proved. | One thread, which takes 155 s for 130. The guest's limit now comes first, so the next hang will show its console. |
 | `pilot/test_churn.py`, NetPIPE in `fabric/test_through_proxies.py` | Each ran out of its 90 s at a load of 112 on 32 cores, and NetPIPE also at 60, after its first three sizes of 29 had taken 40 s. | None. NetPIPE takes 24 s at a load of 50 and up to 88 above it. |
+
+## A trap's `exit`, and a bucket that outlived its test
+
+`test_the_signal_comes_ahead_of_the_time_limit_which_ends_nothing` failed once, with status 138 after the trap had run. Its trap ended with a bare `exit`, which gives the status of the
+command before the trap. That is the `wait` which the signal interrupts, unless the `sleep` has ended first. The trap now says `exit 0`. The cause was reasoned from the output, and not brought about again.
+
+`test_the_bucket_alone_holds_a_sites_data` counted another test's object, since `moto` keeps buckets for the whole process. The fixture now drops them.

@@ -4,7 +4,9 @@ FABRIC_SOURCES := $(filter-out fabric/abi/%,$(wildcard fabric/*.[ch] fabric/*/*.
 $(OUT)/libtowline-fabric.so: $(filter-out fabric/openmpi/%,$(FABRIC_SOURCES))
 $(OUT)/libtowline-openmpi.so: $(filter-out fabric/mpich/%,$(FABRIC_SOURCES))
 $(OUT)/libtowline-openmpi.so: private CFLAGS += -DFOR_OPEN_MPI
-$(OUT)/libtowline-fabric.so $(OUT)/libtowline-openmpi.so: files/stamp.h half.h port/port.h $(OUT)/libtowline-image.so
+# In a tail call, a wrapper would write the words that it passes on back to its caller's frame. See ARGS in library.h.
+$(OUT)/libtowline-fabric.so $(OUT)/libtowline-openmpi.so: private CFLAGS += -fno-optimize-sibling-calls
+$(OUT)/libtowline-fabric.so $(OUT)/libtowline-openmpi.so: fabric/rules.mk files/stamp.h half.h port/port.h $(OUT)/libtowline-image.so
 	$(CC) $(CFLAGS) $(SHARED) -flto=auto -fvisibility=hidden -ftls-model=initial-exec -o $@ $(filter %.c,$^) \
 		-L$(OUT) -ltowline-image -Wl,-rpath,'$$ORIGIN' -ldl -lpthread
 

@@ -121,7 +121,7 @@ def test_after_dashes_a_script_without_a_launcher_is_still_each_ranks_program(me
 
 @pytest.mark.parametrize(("target", "prefix"), [("B:", "."), ("", "srun sh")])
 def test_the_signal_comes_ahead_of_the_time_limit_which_ends_nothing(me, target, prefix):
-    write(me, "trap 'echo warned; sleep 2; exit' USR1; while true; do sleep 0.1 & wait; done 2>/dev/null", "wait.sh")
+    write(me, "trap 'echo warned; sleep 2; exit 0' USR1; while :; do sleep 0.1 & wait; done 2>/dev/null", "wait.sh")
     write(me, f"#!/bin/bash\n#SBATCH -t 0:04 --signal={target}USR1@1\n{prefix} ./wait.sh")
     assert me("run", "job.slurm").stdout == "warned\n"
 

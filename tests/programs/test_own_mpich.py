@@ -8,6 +8,7 @@ import pytest
 
 from towline.host import mpich
 from towline.pilot.image.paths import StablePaths
+from towline.pilot.run_directory import RunPath
 
 
 @pytest.fixture
@@ -30,7 +31,7 @@ def test_only_the_wheels_own_libraries_come_before_a_jobs(prefix, tmp_path):
     assert mpich.supplied("libmpi.so.12") == prefix / "libmpi.so.12"
     assert mpich.supplied("libblas.so.3") is mpich.supplied("libmpi.so") is None
     (tmp_path / "run").mkdir()
-    paths = StablePaths(tmp_path / "run", {})
+    paths = StablePaths(RunPath(tmp_path / "run"), {})
     assert sorted(os.listdir(tmp_path / "run/lib1")) == ["libmpi.so.12", "mpich"]
     env = paths.of_environment({"LD_LIBRARY_PATH": f"{prefix}:/opt:{prefix}", "BLAS_DIR": str(prefix)}, {})
     assert (env["LD_LIBRARY_PATH"], env["BLAS_DIR"]) == (f"/proc/self/fd/1023/lib1:/opt:{prefix}", str(prefix))

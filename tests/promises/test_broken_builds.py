@@ -70,8 +70,8 @@ BROKEN = {
     ),
     "part of a gang starts": (
         *(2, "started in a gang of only", WIDE, leave_alone),
-        *("src/towline/pilot/node/rank_processes.py", "step = each.step\n        programs ="),
-        "await asyncio.sleep(3600 * self._context.node); step = each.step\n        programs =",
+        *("src/towline/pilot/node/rank_processes.py", "async def spawn(self, each: NodeStep) -> None:"),
+        "async def spawn(self, each: NodeStep) -> None:\n        await asyncio.sleep(3600 * self._context.node)",
     ),
     "a receive takes the newest message that fits": (
         *(3, "out of order", WIDE, leave_alone),
