@@ -4,6 +4,8 @@ import pytest
 
 from tests.simulation.world import TIMING
 from tests.support.scene import Scene
+from towline.coordinator.state.rollback import RollbackRecovery
+from towline.protocol import api
 
 AWAY = {"coordinator": ["coordinator_crash"], "agent": ["agent_crash"], "link": ["site_cut_off"]}
 AWAY["both"] = AWAY["coordinator"] + AWAY["agent"]
@@ -114,3 +116,19 @@ def test_their_cut_outlasts_a_restart_of_the_sites_daemons():
     for server in scene.stores.servers["b"]:
         server.stop(5)
     assert steps_lost(scene, job) == 0 and "saved itself" in scene.story(job)
+
+
+@pytest.mark.parametrize("asks", ["first", "after the cut is heard of"])
+@pytest.mark.parametrize("end", ["notice", "wall limit"])
+def test_their_cut_serves_a_user_who_asks_before_the_pilots_end_is_heard_of(end, asks, monkeypatch):
+    monkeypatch.setattr(RollbackRecovery, "require_checked", lambda _: None)  # like a leader that was only frozen
+    scene, job = running_job(wall_limit_s=200 if end == "wall limit" else None)
+    scene.faults.strike("coordinator_crash", "b", 250)
+    if end == "notice":
+        scene.queues["b"].preempt(scene.queues["b"].running[0], "preempted", TIMING.lease_s)
+    scene.wait(245)
+    scene.faults.strike("agent_crash", "b", 25)
+    if asks != "first":
+        scene.until(lambda: scene.record(job).incarnation.stored_cut)
+    scene.ask(api.Steer(action="checkpoint", ids=[job]))
+    assert steps_lost(scene, job) == 0 and not scene.status(job).failed_saves

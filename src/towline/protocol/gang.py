@@ -143,6 +143,7 @@ class NodeState(Record):
     steps: dict[int, StepState] = {}  # by number
     failure: Failure | None = None
     must_save: bool = False  # its pilot is about to end, and no order would get there
+    is_under_notice: bool = False  # set only with `must_save`
     leased: bool = True
     unreachable: list[int] = []
     killed: list[str] = []  # names of what was still running in the background at the job's end

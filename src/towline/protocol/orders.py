@@ -267,6 +267,7 @@ class CutStored(Message):
     calls: list[bytes] = []  # as in `ScriptState`
     at_boundary: bool = False
     unasked: bool = False
+    is_under_notice: bool = False  # one of its pilots. The agent's news of that may come later than this report
 
 
 class CutFailed(Message):

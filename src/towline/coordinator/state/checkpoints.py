@@ -16,11 +16,12 @@ from math import inf
 from towline.coordinator.state.context import Context, Transition
 from towline.coordinator.state.incarnations import Incarnations
 from towline.coordinator.state.machine import events
+from towline.coordinator.state.machine.bookkeeping import can_adopt
 from towline.coordinator.state.records import Candidate, Job
 from towline.coordinator.state.replication import Copying, Replication
 from towline.protocol.base import JobId
 from towline.protocol.orders import CutFailed, CutStored
-from towline.protocol.stops import StorageTrouble
+from towline.protocol.stops import Displaced, StorageTrouble
 from towline.protocol.transfers import Urgency
 from towline.scheduler import events as news
 from towline.scheduler.instructions import CopyCut, CutJob
@@ -105,6 +106,7 @@ class Checkpoints:
     def stored(self, job: Job, report: CutStored) -> None:
         context = self._context
         if report.unasked:
+            self._stop_if_pilot_ends(job, report)
             self._adopt(job, report.cut, report.sites)
         unawaited = [each.cut for each in job.candidates if not each.copy_to or self._progress_of(job, each).overdue]
         if not context.apply(job, events.CutStored(report, unawaited, context.deployment.copies == 1)):
@@ -147,6 +149,15 @@ class Checkpoints:
         if str(active.cut_problem) != str(problem):  # the story does not repeat itself
             context.narrate(job, "cut failed", str(problem))
         active.cut_problem = problem
+
+    def _stop_if_pilot_ends(self, job: Job, report: CutStored) -> None:
+        """Ranks that have saved themselves are then not told to go on, so their cut is known to hold all their work."""
+        context, incarnation = self._context, job.incarnation
+        if not (incarnation and job.is_live and can_adopt(incarnation, report.cut)) or job.is_terminating:
+            return
+        pilots = filter(None, (context.tables.pilots.get(node.pilot) for node in incarnation.nodes))
+        if report.is_under_notice or any((pilot.deadline_at or inf) <= context.unix_s for pilot in pilots):
+            context.apply(job, events.StopWanted(Displaced("its pilot was about to end")))
 
     def _adopt(self, job: Job, cut: int, stored_at: list[str]) -> None:
         """It answers the scheduler's request only if that was for this very cut, with the ranks left parked."""

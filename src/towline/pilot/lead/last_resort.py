@@ -22,9 +22,12 @@ class LastResort:
         self._store, self._report = store, report
         self._not_left: CutStored | Exited | None = None
         self._tries_without_room = 0
+        self._is_under_notice = False
 
     def report(self, report: Report) -> None:
         """All of the lead's reports pass through here."""
+        if isinstance(report, CutStored) and report.unasked:
+            report.is_under_notice = self._is_under_notice
         if isinstance(report, CutStored | Exited):
             self._not_left = report
         elif isinstance(report, CutFailed) and report.unasked and report.cause.no_room:
@@ -52,5 +55,6 @@ class LastResort:
                 turn = self._tries_without_room % len(sites)
                 site = (await self._store.answering_first([*sites[turn:], *sites[: turn + 1]]))[0]
                 if not checkpoints.is_saving:
+                    self._is_under_notice = any(state.is_under_notice for state in states)
                     checkpoints.cut_unasked(None if site == sites[0] else site)
                     tries += 1

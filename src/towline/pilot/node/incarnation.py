@@ -230,7 +230,9 @@ class NodeIncarnation:
             unreachable = self.steps.look() if self._has_resumed else []
             self._update(leased=self.context.page.leased or not self._has_resumed, unreachable=unreachable)
             if self._has_resumed:
-                self._update(must_save=self._node_resources.must_save(self._lease_until_s, self.resident_bytes))
+                must_save = self._node_resources.must_save(self._lease_until_s, self.resident_bytes)
+                is_under_notice = must_save and self._node_resources.killed_at_s is not None
+                self._update(must_save=must_save, is_under_notice=is_under_notice)
                 self._note_last_line(at_once=request.since < 0 or self.context.node == 0)
             return self._state
         await self._outcome(self._prepared)

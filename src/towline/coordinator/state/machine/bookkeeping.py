@@ -81,14 +81,20 @@ def ask_for_cut(change: Change, event: events.CutAsked) -> None:
         job.wanted_cut = incarnation.event_cut = incarnation.asked_cut  # so it is copied at once
 
 
+def can_adopt(incarnation: IncarnationRecord, cut: int) -> bool:
+    """Whether a cut that the lead has taken unasked is new, and no later one has been ordered."""
+    return not incarnation.closed and cut >= incarnation.asked_cut and cut > incarnation.answered_cut
+
+
 def adopt_cut(change: Change, event: events.CutTakenUnasked) -> None:
     """Records the order as if it had been given. The ranks are parked, and go on unless they are wanted so."""
     job, incarnation = change.job, change.incarnation
-    if incarnation.closed or event.cut < incarnation.asked_cut or event.cut <= incarnation.answered_cut:
+    if not can_adopt(incarnation, event.cut):
         return change.ignore()
     if event.cut > incarnation.asked_cut:
         incarnation.asked_cut, incarnation.copy_to = event.cut, []
-        incarnation.stay_parked = job.held_by is not None or job.is_terminating or not job.is_live
+        incarnation.stay_parked = job.held_by is not None or job.is_terminating
+    incarnation.stay_parked |= not job.is_live and incarnation.unpark_cut < event.cut
     incarnation.whole = False
     if event.stored_at:
         incarnation.copy_to, incarnation.urgency = incarnation.copy_to or event.stored_at, Urgency.RESTART
