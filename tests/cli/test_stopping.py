@@ -125,6 +125,10 @@ def test_down_waits_for_the_copy_of_a_job_that_has_left_a_drained_site(towline, 
         for gateway in gateways:
             gateway.suspend()
         towline("drain", "a")
+        for proxy in psutil.process_iter(["cmdline"]):  # a drain alone stops no job before its cut counts
+            words = " ".join(proxy.info["cmdline"] or ())
+            if "towline.pilot" in words and f"{towline.home}" in words:
+                proxy.terminate()  # which is a notice
         wait_until(lambda: not json.loads(towline("pilots", "--json").stdout))
         assert "the newest work of 1 job has no second copy yet" in towline("sites", "--json").stdout
     finally:
