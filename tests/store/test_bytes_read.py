@@ -46,7 +46,7 @@ async def test_the_source_reads_a_root_once_at_any_rate(tmp_path, bytes_s, how):
 
 @pytest.mark.parametrize("at_once", [1, 20], ids=["as files", "in large writes"])
 async def test_no_copy_counts_until_it_has_been_read_back(tmp_path, at_once):
-    async with Stores(tmp_path, servers=1, lease_s=600) as stores:
+    async with Stores(tmp_path, servers=1, lease_s=60) as stores:
         chunks = {digest_of(data): data for data in map(os.urandom, [MAX_CHUNK_BYTES] * 20)}
         for site in "ab":
             writer = stores.client(site).writer(site, CUT)
