@@ -16,7 +16,7 @@ from tests.support.scenario import files_of
 from towline.store.api import StoreError, digest_of
 from towline.store.in_place import Piece
 from towline.store.server.delivery.destination import Destination
-from towline.store.tree import Directory
+from towline.store.tree import Directory, File
 from towline.store.tree_content import StoredContent
 
 # ruff: noqa: F811
@@ -141,6 +141,43 @@ async def test_new_folders_get_their_modes_and_drafts_are_private(site):
     await site.deliver([Directory(b"d", 0o700), Directory(b"d/e", 0o575), await site.file("d/e/a.nc", b"a")])
     folders = site.there / "d", site.there / "d/e", *site.there.glob(".towline-delivery/*/drafts")
     assert [each.stat().st_mode & 0o777 for each in folders] == [0o700, 0o775, 0o700]
+
+
+@pytest.mark.parametrize(("umask", "modes"), [(0o002, [0o775, 0o770, 0o711]), (0o022, [0o755, 0o750, 0o711])])
+async def test_the_site_decides_whether_those_who_may_read_a_new_folder_may_write_there(site, umask, modes):
+    folders = [Directory(b"d", 0o755), Directory(b"d/e", 0o750), Directory(b"d/e/f", 0o711)]
+    before = os.umask(umask)
+    try:
+        await site.deliver([*folders, await site.file("d/e/f/a.nc", b"a")])
+    finally:
+        os.umask(before)
+    assert [(site.there / each.path.decode()).stat().st_mode & 0o777 for each in folders] == modes
+
+
+@pytest.mark.parametrize(
+    ("folder", "file", "left"),
+    [(0o755, 0o644, 0o644), (0o750, 0o644, 0o640), (0o700, 0o644, 0o600), (0o755, 0o600, 0o600)],
+)
+async def test_what_a_completed_job_leaves_can_be_read_by_just_those_who_can_read_its_files(site, folder, file, left):
+    for job in "12":
+        version = msgspec.structs.replace(await site.file("d/a.nc", job.encode()), mode=file)
+        await site.deliver([Directory(b"d", folder), version, File(b"open.nc", 0o644)], job=job, closes=True)
+    state = site.there / ".towline-delivery"
+    assert [(state / name).stat().st_mode & 0o777 for name in files_of(state)] == [left, left]
+
+
+async def test_a_rerun_adds_nothing_to_a_ledger_that_others_could_open(site):
+    await site.deliver([File(b"open.nc", 0o644)], closes=True)
+    with (ledger := site.there / ".towline-delivery/one.a/ledger").open("rb") as held:
+        await site.deliver([File(b"secret.nc", 0o600)], job="2")
+        assert b"secret" not in held.read() and ledger.stat().st_mode & 0o777 == 0o600
+
+
+async def test_a_copy_of_another_destinations_ledger_stays_in_the_stores(site):
+    folders = [Directory(b"copy.nc"), Directory(b"copy.nc/.towline-delivery")]
+    files = [await site.file(f"copy.nc/{name}", b"a") for name in (".towline-delivery/ledger", "a")]
+    result, offer = await site.deliver(folders + files)
+    assert result.problem is None and list(offer) == [b"copy.nc/a"] and site.arrived() == {"copy.nc/a": b"a"}
 
 
 async def test_a_draft_gets_the_group_that_its_folder_gives_to_new_files(site, monkeypatch):

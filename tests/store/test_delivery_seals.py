@@ -141,6 +141,30 @@ async def test_a_job_that_took_other_files_replaces_a_delivered_input_but_no_mas
     assert site.arrived() == {"delivered.nc": b"two", "master.nc": b"one", "taken.nc": b"two"}
 
 
+@pytest.mark.parametrize("taken", [[], [1]])
+@pytest.mark.parametrize("was_delivered", [False, True])
+async def test_a_later_leg_does_not_replace_a_master_copy_that_the_first_found_equal(site, was_delivered, taken):
+    old = await site.file("a.nc", b"one")
+    site.there.mkdir()
+    await site.deliver([old], closes=True) if was_delivered else (site.there / "a.nc").write_bytes(b"one")
+    await site.deliver([old], owner="leg1", given=Tree([old, await site.file("b", b"b")], given=taken), closes=True)
+    await site.deliver([old], owner="leg2", given=[old], closes=True)
+    await site.deliver([await site.file("a.nc", b"two")], owner="leg3", given=[old])
+    assert site.arrived() == {"a.nc": b"two" if was_delivered else b"one"}
+
+
+@pytest.mark.parametrize("gap_ns", [0, 10**9])
+async def test_a_chain_goes_on_when_a_version_returns_with_its_size_and_time(site, gap_ns):
+    winter, summer = await site.file("a.nc", b"winter"), await site.file("a.nc", b"summer")
+    summer.mtime_ns = winter.mtime_ns + gap_ns
+    await site.deliver([winter], closes=True)
+    for leg, (old, new) in enumerate(itertools.pairwise([winter, summer] * 3)):
+        result, _ = await site.deliver([new], owner=f"leg{leg}", given=[old], closes=True)
+        assert (result.problem, result.written_files) == (None, 1)
+    assert (await site.deliver([winter], owner="plots", given=[winter]))[0].problem is None
+    assert site.arrived() == {"a.nc": b"summer"}
+
+
 def write_ledger_of_version_1(site):
     """It had one entry for each version, which was made before the draft got its name."""
     folder = (site.there / ".towline-delivery/one.a").rename(site.there / ".towline-delivery/one")

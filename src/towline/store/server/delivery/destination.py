@@ -22,7 +22,7 @@ from towline.store.api import digest_of
 from towline.store.in_place import Piece, digest_at
 from towline.store.server import site_files
 from towline.store.server.delivery.copies import digests_in, has_pieces, hashed_name, holds, in_the_way, sync_and_check
-from towline.store.server.delivery.ledger import Author, Entry, Ledger, LedgerIndex, Witness
+from towline.store.server.delivery.ledger import ALL_READERS, Author, Entry, Ledger, LedgerIndex, Witness
 from towline.store.server.delivery.neighbours import EARLIER_JOBS, Neighbours
 from towline.store.server.in_place_reads import ABSENT, KEPT_PIECES
 from towline.store.server.private import PrivatePlaces
@@ -64,6 +64,19 @@ def _open_within_roots(real: bytes, real_roots: Sequence[bytes], user: str) -> i
         return open_directory(at, real[len(root) :], made_with=0o777)
 
 
+def _readers_of_folder(mode: int) -> int:
+    """The read bits of the group and of others, if they may also enter it."""
+    return mode & mode << 2 & ALL_READERS
+
+
+def _make_folder(at: int, name: bytes, mode: int) -> None:
+    """The job's user may not own it. So whoever may read it may also write, if the umask or default ACL says so."""
+    os.mkdir(name, mode | _readers_of_folder(mode) >> 1, dir_fd=at)
+    with closing(os.open(name, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW, dir_fd=at)) as fd:
+        if mode & ~(made := stat.S_IMODE(os.fstat(fd).st_mode)):
+            os.fchmod(fd, mode | made)
+
+
 def _give_free_name(source_at: int, source: bytes, at: int, name: bytes) -> None:
     """Unlike a rename, a link fails if another job has just taken the name. But some file systems have no links."""
     try:
@@ -76,7 +89,7 @@ def _give_free_name(source_at: int, source: bytes, at: int, name: bytes) -> None
         os.rename(source, name, src_dir_fd=source_at, dst_dir_fd=at)
 
 
-def _keep_pieces(old: int, wanted: Iterable[tuple[int, str]], at: int, folder: bytes) -> None:
+def _keep_pieces(old: int, wanted: Iterable[tuple[int, str]], at: int, folder: bytes, readers: int) -> None:
     for number, digest in wanted:
         if digest_of(data := site_files.read_piece(old, number)) != digest:
             raise in_the_way()
@@ -84,6 +97,7 @@ def _keep_pieces(old: int, wanted: Iterable[tuple[int, str]], at: int, folder: b
             with closing(open_file(kept, digest.encode(), os.O_RDWR | os.O_CREAT)) as fd:
                 write_all(fd, memoryview(data), 0)
                 os.ftruncate(fd, len(data))
+                os.fchmod(fd, 0o600 | readers)
                 sync_and_check(fd, [(0, digest)])
             sync_names(kept)
 
@@ -132,6 +146,8 @@ class Destination:
         self.neighbours = Neighbours(target, real, [*real_roots.values()], self._all_states, self._name)
         self._changed_folders: set[bytes] = set()
         self._groups: dict[bytes, int | None] = {}  # by folder that is ready: the group that new files get there
+        self._folders: dict[bytes, os.stat_result] = {}
+        self._state_group = os.fstat(self._state).st_gid
         drafts = set(names_in(self._drafts))
         if index.author != author:
             self._seal(drafts)
@@ -170,8 +186,6 @@ class Destination:
 
     def status_of(self, path: bytes) -> os.stat_result | None:
         directory, _, name = path.rpartition(b"/")
-        if STATE_NAME in path.split(b"/"):
-            raise PermissionError(errno.EACCES, "Towline uses that name itself")
         self._refuse_if_private(self.place_of(path))
         try:
             with closing(open_directory(self._top, directory)) as at:
@@ -212,7 +226,19 @@ class Destination:
                     _set_attributes(fd, entry)
             os.fsync(fd)
             self._changed_folders.add(entry.path.rpartition(b"/")[0])
-            return replace(entry, changed_ns=os.fstat(fd).st_ctime_ns)
+            status = os.fstat(fd)
+        return replace(entry, changed_ns=status.st_ctime_ns, readers=self._readers_of(entry.path, status))
+
+    def _readers_of(self, path: bytes, status: os.stat_result) -> int:
+        """The read bits for a file in STATE_NAME that tells of this one, and so must be as private."""
+        readers, groups = status.st_mode & ALL_READERS, {status.st_gid, self._state_group}
+        while path := path.rpartition(b"/")[0]:
+            if (folder := self._folders.get(path)) is None:
+                with closing(open_directory(self._top, path)) as at:
+                    folder = self._folders[path] = os.fstat(at)
+            readers &= _readers_of_folder(folder.st_mode)
+            groups.add(folder.st_gid)
+        return readers if readers == ALL_READERS or len(groups) == 1 else 0
 
     def _prepare_folder(self, directory: bytes, modes: Sequence[int]) -> int | None:
         """Makes it, with a mode for each name of its path. Gives its group, if new files there get that."""
@@ -221,10 +247,7 @@ class Destination:
             if directory:
                 self._prepare_folder(above, modes[:-1])
                 with closing(open_directory(self._top, above)) as at, contextlib.suppress(FileExistsError):
-                    os.mkdir(name, mode := modes[-1] & 0o777 | 0o700, dir_fd=at)
-                    with closing(os.open(name, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW, dir_fd=at)) as fd:
-                        if (made := os.fstat(fd).st_mode) & 0o777 != mode:
-                            os.fchmod(fd, mode | made & stat.S_ISGID)
+                    _make_folder(at, name, modes[-1] & 0o777 | 0o700)
                 self._changed_folders.add(above)
             with closing(open_directory(self._top, directory)) as at:
                 status = os.fstat(at)
@@ -250,7 +273,7 @@ class Destination:
         _set_attributes(fd, entry)
         status = os.fstat(fd)
         sync_and_check(fd, digests_in(entry.pieces))
-        return Draft(entry, status, replaced)
+        return Draft(replace(entry, readers=self._readers_of(entry.path, status)), status, replaced)
 
     def discard_draft(self, path: bytes) -> None:
         self._discard(hashed_name(path, b""))
@@ -267,8 +290,9 @@ class Destination:
         draft.replaced = self.holds(entry.path, entry.replaces, draft.replaced)
         if draft.replaced:
             with closing(open_file(self._top, entry.path)) as old:
-                _keep_pieces(old, _lacking(entry, needed), self._state, KEPT_PIECES)
-                _keep_pieces(old, _lacking(entry, digests_in(entry.sealed)), self._all_states, _SEALED_PIECES)
+                readers = self._readers_of(entry.path, os.fstat(old))
+                _keep_pieces(old, _lacking(entry, needed), self._state, KEPT_PIECES, readers)
+                _keep_pieces(old, _lacking(entry, digests_in(entry.sealed)), self._all_states, _SEALED_PIECES, readers)
 
     def install(self, draft: Draft) -> Entry:
         """Gives a draft its name. Call `sync` before entering the result."""
@@ -278,6 +302,7 @@ class Destination:
             raise OSError(errno.EIO, f"Its draft in {shown(STATE_NAME)} was taken or changed, and is written again")
         with closing(open_file(self._drafts, source)) as new, closing(open_directory(self._top, directory)) as at:
             self._changed_folders.add(directory)
+            self.neighbours.release_claims(entry.path, entry.pieces)
             if draft.replaced and status_at(at, name):
                 self._replace(draft, source, at, name)
             else:
@@ -302,7 +327,8 @@ class Destination:
                 raise in_the_way()
             os.rename(source, name, src_dir_fd=self._drafts, dst_dir_fd=at)
             if is_newly_marked():  # another job has come between the look and the rename
-                _keep_pieces(old, digests_in(before), self._all_states, _SEALED_PIECES)
+                readers = self._readers_of(entry.path, os.fstat(old))
+                _keep_pieces(old, digests_in(before), self._all_states, _SEALED_PIECES, readers)
         if before != entry.pieces:
             self.neighbours.lift_bans(entry.path, entry.pieces)
 

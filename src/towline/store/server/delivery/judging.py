@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from towline.protocol.delivery import Round
 from towline.store.in_place import Piece, count_pieces, data_ranges, extents_in_place, is_in_place
-from towline.store.server.delivery.content import CountedFiles, hash_piece, mark_of
+from towline.store.server.delivery.content import CountedFiles, Input, hash_piece, mark_of
 from towline.store.server.delivery.copies import in_the_way
 from towline.store.server.delivery.destination import Destination
 from towline.store.server.delivery.ledger import Entry
@@ -62,7 +62,8 @@ class Judge:
                 return own
         if (equal := await self._pieces_if_equal(path, match.file, status)) is not None:
             is_heir = await self._is_as_given(match)
-            await in_thread(lambda: self._neighbours.mark(path, equal, is_heir=is_heir))
+            is_from_job = is_heir and await self._is_from_job(path)
+            await in_thread(lambda: self._neighbours.mark(path, equal, is_heir=is_heir, is_from_job=is_from_job))
             return await in_thread(destination.adopt, self.entry_for(match, equal, is_own=False), status)
         if (kept := await self._pieces_if_superseded(match)) is not None:
             return self.entry_for(match, kept, is_own=False)
@@ -82,7 +83,8 @@ class Judge:
         has_arrived = (is_this_tries and old.stamp == match.stamp) or (from_here and not status)
         if old.state == "drafted" or not (is_dropped or (has_arrived and old.state == "named")):
             return None
-        entry = replace(self.entry_for(match, old.pieces, is_own=old.is_own), changed_ns=old.changed_ns)
+        entry = self.entry_for(match, old.pieces, is_own=old.is_own)
+        entry.changed_ns, entry.readers = old.changed_ns, old.readers & entry.mode
         if (old.stamp, old.mode) != (entry.stamp, entry.mode) and (own := self._own_version(old)):
             return self._destination.adopt(entry, own.status)
         return replace(entry, state="inherited") if is_dropped and not is_this_tries else entry
@@ -145,11 +147,20 @@ class Judge:
                 return None
         return b"".join(pieces)
 
-    async def _is_as_given(self, match: Match) -> bool:
-        """Whether the job got the file from another, and has left it alone."""
+    async def _heirs_input(self, path: bytes) -> Input | None:
+        """None if the job has taken no files from others."""
         order = self._order
-        given = await self._counted.input_at(order.inputs, match.path) if order.inputs and order.given else None
+        return await self._counted.input_at(order.inputs, path) if order.inputs and order.given else None
+
+    async def _is_as_given(self, match: Match) -> bool:
+        """Whether the job got the file from another, and it still has its size and time."""
+        given = await self._heirs_input(match.path)
         return bool(given and (given.file.size_bytes, given.file.mtime_ns) == match.stamp)
+
+    async def _is_from_job(self, path: bytes) -> bool:
+        """Whether that input came from another job, and not from the submitter."""
+        given = await self._heirs_input(path)
+        return bool(given and (self._order.given == "all" or given.is_listed_as_given))
 
     async def _pieces_if_superseded(self, match: Match) -> bytes | None:
         """For a file that the job got from another and left alone, and that a third has since replaced there."""
@@ -158,23 +169,30 @@ class Judge:
         if not await in_thread(self._neighbours.was_taken_over, match.path, match.stamp):
             return None
         pieces = await self._counted.copy(match.file)
-        return pieces if await in_thread(self._destination.keeps_readable, match.path, pieces) else None
+        if not await in_thread(self._destination.keeps_readable, match.path, pieces):
+            return None
+        given = await self._heirs_input(match.path)
+        assert given
+        is_same = mark_of(given.file.size_bytes, given.file.extents) == match.mark
+        return pieces if is_same or await self._counted.copy(given.file) == pieces else None
 
     async def _take_over(self, path: bytes, status: os.stat_result) -> Found:
         """A job may replace the very file that it started with, if that came from its own user's jobs.
 
         Anyone can make an input that equals a known file. So where other users deliver too, a ledger has to show it.
+        The same holds if an earlier job only found the file there, since it may be the user's master copy.
         """
         order, destination = self._order, self._destination
         given = await self._counted.input_at(order.inputs, path) if order.inputs else None
         if not given:
             raise in_the_way()
-        is_from_job = order.given == "all" or (order.given == "listed" and given.is_listed_as_given)
+        is_from_job = await self._is_from_job(path)
         if not order.given and await in_thread(real_path, given.submitted_from) != destination.place_of(path):
             raise in_the_way()
         if (pieces := await self._pieces_if_equal(path, given.file, status)) is None:
             raise in_the_way()
-        if not is_from_job or (order.has_other_users and not destination.is_private):
+        was_found = await in_thread(self._neighbours.was_found_there, path, pieces)
+        if not is_from_job or was_found or (order.has_other_users and not destination.is_private):
             _, user = await in_thread(self._neighbours.last_writer, path, pieces, status) or (None, "")
             if user != order.target.user and (user or not (is_from_job and order.follows_unlisted)):
                 raise in_the_way()

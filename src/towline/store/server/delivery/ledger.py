@@ -6,6 +6,8 @@ entered under another try or count is *sealed*: other jobs may have learnt its a
 
 import contextlib
 import errno
+import functools
+import operator
 import os
 from array import array
 from collections import Counter
@@ -25,7 +27,9 @@ from towline.store.tree_out import write_all
 
 LEDGER_VERSION = 2
 LEDGER_NAME = b"ledger"
+_NEW_NAME = LEDGER_NAME + b".new"
 ENTRIES_PER_BATCH = 512
+ALL_READERS = 0o044
 _HEAD_BYTES = 24  # of a batch, which hold its length and its hash
 
 Stamp = tuple[int, int]  # a file's size and modification time
@@ -50,6 +54,7 @@ class Entry(msgspec.Struct, array_like=True, gc=False):
     state: Literal["drafted", "named", "inherited"] = "named"
     replaces: bytes | None = None  # while it is drafted: the pieces of the version that may still lie at its name
     changed_ns: int = 0  # the `st_ctime_ns` of the file at its name, when that was last known to be the job's own
+    readers: int = 0  # of ALL_READERS, those who could read the file at its name
 
 
 class Author(NamedTuple):
@@ -132,6 +137,9 @@ class Ledger:
                 for batch in map(_decode, read_batches(file)):
                     self._note_batch(batch, file.tell())
                 index.version = version
+            if author != NOBODY and index.is_closed and os.fstat(file.fileno()).st_mode & ALL_READERS:
+                file.seek(0)
+                index.version = self._write_anew(file.read(), readers=0)  # someone may hold the old one open
 
     def load(self, paths: Iterable[bytes] | None) -> None:
         """Adds the newest entries of these paths to `entries`. None stands for all."""
@@ -186,15 +194,27 @@ class Ledger:
             self._note(batch, entry)
 
     def close(self) -> None:
-        """Leaves only what shows which files are the job's own. Otherwise each leg would list all earlier output."""
+        """Leaves only what shows which files are the job's own. Otherwise each leg would list all earlier output.
+
+        Whoever can copy all those files can copy it with them. Nobody else may, since a digest is the right to read.
+        """
         self.load(None)
-        own, new_name = [entry for entry in self.entries.values() if entry.is_own], LEDGER_NAME + b".new"
+        own = [msgspec.structs.replace(entry, sealed=b"") for entry in self.entries.values() if entry.is_own]
         kept = [_batch(NOBODY, some) for some in batches(own, ENTRIES_PER_BATCH)]
         data = b"".join(map(framed, map(msgspec.msgpack.encode, [*kept, _batch(self._author, [], is_last=True)])))
-        with closing(open_file(self._at, new_name, os.O_WRONLY | os.O_CREAT | os.O_TRUNC)) as fd:
+        self._write_anew(data, functools.reduce(operator.and_, (entry.readers for entry in own), ALL_READERS))
+
+    def _write_anew(self, data: bytes, readers: int) -> tuple[int, ...]:
+        """Gives the new file's version."""
+        with contextlib.suppress(FileNotFoundError):
+            os.unlink(_NEW_NAME, dir_fd=self._at)
+        with closing(open_file(self._at, _NEW_NAME, os.O_WRONLY | os.O_CREAT | os.O_EXCL)) as fd:
             write_all(fd, memoryview(data), 0)
+            os.fchmod(fd, 0o600 | readers)
             os.fsync(fd)
-        os.rename(new_name, LEDGER_NAME, src_dir_fd=self._at, dst_dir_fd=self._at)
+            os.rename(_NEW_NAME, LEDGER_NAME, src_dir_fd=self._at, dst_dir_fd=self._at)
+            sync_names(self._at)
+            return _version(fd)
 
     def witness(self, folder: bytes) -> Witness:
         """`folder` is the absolute path of the one that it lies in."""

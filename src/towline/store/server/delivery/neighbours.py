@@ -4,6 +4,9 @@ One destination may lie inside another, so a file concerns every such folder abo
 
 A job that counts an equal file as delivered leaves a *mark*: a folder that is named after the file's path and content.
 Whoever replaces a marked version keeps it readable. A link in the folder, one for each user, also forbids replacing it.
+
+A job that takes over another's file leaves a *claim* in `earlier-jobs`, so that no rival replaces it too. That holds
+until the same content arrives anew. It also leaves a *note* that the version was replaced, which stays.
 """
 
 import contextlib
@@ -23,9 +26,10 @@ from towline.store.tree import is_within, parents_of
 EARLIER_JOBS = b"earlier-jobs"  # beside the jobs' own folders: what other jobs may need of files that were replaced
 _MARKS = b"shared"
 _HEIR = b"heir"  # as a link's text in place of an owner: it holds up only other users' jobs
+_SUBMITTED = b"submitted"  # likewise, from an heir that got this file from its submitter
 
 
-def _claim_name(path: bytes, stamp: Stamp) -> bytes:
+def _note_name(path: bytes, stamp: Stamp) -> bytes:
     return hashed_name(path, repr(stamp).encode())
 
 
@@ -42,6 +46,12 @@ def _link_once(text: bytes, at: int, name: bytes) -> None:
     with contextlib.suppress(FileExistsError):
         os.symlink(text, name, dir_fd=at)  # made in one step with its text
     sync_names(at)
+
+
+def _remove_links(above: int, folder: bytes) -> None:
+    with contextlib.suppress(FileNotFoundError), closing(open_directory(above, folder)) as at:
+        for name in names_in(at):
+            os.unlink(name, dir_fd=at)
 
 
 class Neighbours:
@@ -65,10 +75,11 @@ class Neighbours:
                     with closing(fd):
                         yield fd, parent, place[len(parent) + 1 :]
 
-    def mark(self, path: bytes, pieces: bytes, *, is_heir: bool) -> None:
+    def mark(self, path: bytes, pieces: bytes, *, is_heir: bool, is_from_job: bool = True) -> None:
+        text = (_HEIR if is_from_job else _SUBMITTED) if is_heir else self._owner
         for states, _, below in self._states_above(path):
             with closing(open_directory(states, _MARKS + b"/" + _mark_name(below, pieces), made_with=0o777)) as at:
-                _link_once(_HEIR if is_heir else self._owner, at, self._user)
+                _link_once(text, at, self._user)
 
     def _links_in_mark(self, path: bytes, pieces: bytes) -> dict[bytes, bytes] | None:
         with contextlib.suppress(FileNotFoundError), closing(open_directory(self._states, _MARKS)) as marks:
@@ -84,25 +95,33 @@ class Neighbours:
 
     def forbid_changing(self, path: bytes, pieces: bytes) -> bool:
         links = self._links_in_mark(path, pieces) or {}
-        return any(user != self._user or text not in (self._owner, _HEIR) for user, text in links.items())
+        return any(user != self._user or text not in (self._owner, _HEIR, _SUBMITTED) for user, text in links.items())
+
+    def was_found_there(self, path: bytes, pieces: bytes) -> bool:
+        """Whether it lay there already when a job came that had not got it from another."""
+        return any(text != _HEIR for text in (self._links_in_mark(path, pieces) or {}).values())
 
     def lift_bans(self, path: bytes, pieces: bytes) -> None:
         """For when the file that others counted as delivered has gone, or has been taken over."""
         with contextlib.suppress(FileNotFoundError), closing(open_directory(self._states, _MARKS)) as marks:
             with contextlib.suppress(FileNotFoundError):
                 os.unlink(_former_mark_name(path), dir_fd=marks)
-            with closing(open_directory(marks, _mark_name(path, pieces))) as at:
-                for user in names_in(at):
-                    os.unlink(user, dir_fd=at)
+            _remove_links(marks, _mark_name(path, pieces))
+
+    def release_claims(self, path: bytes, pieces: bytes) -> None:
+        """Comes before this content gets the name. Any claims are on an earlier arrival of it."""
+        _remove_links(self._states, EARLIER_JOBS + b"/" + _mark_name(path, pieces))
 
     def take_over(self, path: bytes, pieces: bytes, stamp: Stamp) -> None:
         """Lets this job, and no other, replace that version."""
         if any(user != self._user for user in self._links_in_mark(path, pieces) or ()):
             raise in_the_way()
         with closing(open_directory(self._states, EARLIER_JOBS, made_with=0o777)) as at:
-            _link_once(self._owner, at, claim := _claim_name(path, stamp))
-            if os.readlink(claim, dir_fd=at) != self._owner:
-                raise in_the_way()
+            with closing(open_directory(at, _mark_name(path, pieces), made_with=0o777)) as claims:
+                _link_once(self._owner, claims, name := _note_name(path, stamp))
+                if os.readlink(name, dir_fd=claims) != self._owner:
+                    raise in_the_way()
+            _link_once(self._owner, at, name)
         self.lift_bans(path, pieces)
 
     def was_taken_over(self, path: bytes, stamp: Stamp) -> bool:
@@ -110,7 +129,7 @@ class Neighbours:
         size_bytes, mtime_ns = stamp
         for each in (stamp, (size_bytes, mtime_ns - mtime_ns % 10**9)):
             with contextlib.suppress(FileNotFoundError), closing(open_directory(self._states, EARLIER_JOBS)) as at:
-                return os.readlink(_claim_name(path, each), dir_fd=at) != self._owner
+                return os.readlink(_note_name(path, each), dir_fd=at) != self._owner
         return False
 
     def last_writer(self, path: bytes, pieces: bytes, status: os.stat_result) -> tuple[Entry, str] | None:

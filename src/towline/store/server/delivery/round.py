@@ -50,7 +50,7 @@ class DeliveryRound:
         self._result, self.other_names = Delivered(), OtherNames()
 
     async def deliver(self) -> tuple[Delivered, Offer]:
-        patterns = Patterns(self._order.target.patterns)
+        patterns = Patterns(self._order.target.patterns, exclude=[STATE_NAME.decode()])
         tree, in_use = await self._counted.read_listing(self._order.roots[0], patterns)
         matches, opened = await asyncio.to_thread(find_matches, tree, in_use, patterns, self.other_names)
         await in_thread(self._ledger.load, (match.path for match in matches))
