@@ -11,6 +11,11 @@ chosen ones were built.
 | The array gets an id of its own | The documented id, and every stored one, would change. |
 | The first member's script gets the alias that no call has | Chosen. `%j` in that member's file names changes with it. |
 
+That alias alone left no member with the array's id, so `[ $SLURM_JOB_ID = $SLURM_ARRAY_JOB_ID ]` picked none. Equal ids cannot also tell a member from its
+array. So the ids stay equal if the scripts use both variables outside dependencies and messages, and the variable that their dependencies name decides what the
+id means. Where that is unclear, the call fails the job and names two forms that are clear. Refusing every such script was the other option, but those ran
+rightly before. A comparison in a file that the submission does not see is still missed. For an array that a job submits, it sees only the script itself.
+
 ## Cancelling a successor
 
 | Option | Verdict |

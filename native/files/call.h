@@ -175,6 +175,9 @@ void intend_naming(struct record what, const char *first, const char *second);
 long hold_names(struct call *call);
 /* links_inward.c. For a linkat that has given EXDEV, with its arguments as the program gave them. */
 long link_inward(int at, const char *path, int new_at, const char *new_path, int flags);
+/* batch_script.c. For an openat, if there is such a path. */
+extern const char *batch_script_path;
+__attribute__((noinline)) void redirect_batch_script(struct call *call);
 /* guard.c */
 int raise_guard(void);
 /* locks.c */

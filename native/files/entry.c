@@ -336,6 +336,7 @@ __attribute__((always_inline)) static inline long make_call(struct call *call, i
     if (call->number == SYS_openat && is_link_to_executable(call->arg[0], (char *)call->arg[1]) &&
         leads_to_replaced_program(call->arg[0], (char *)call->arg[1]))
         return -ENOENT;
+    if (call->number == SYS_openat && batch_script_path) redirect_batch_script(call);
     if (host_name_call && host_name_call(call->number, call->arg, &call->result)) return call->result;
     long number = call->number;
     const char *path = (char *)call->arg[number != SYS_access && number != SYS_execve];

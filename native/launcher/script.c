@@ -1,5 +1,6 @@
 /* Runs a batch script with the files that its queue would give it, and copies what they gain to the job's own output.
  * pilot/node/script_start.py gives the arguments. */
+#include "files/batch_script.h"
 #include <errno.h>
 #include <fcntl.h>
 #include <poll.h>
@@ -11,7 +12,8 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-enum { DIRECTORY = 1, UMASK, FLAGS, FILES, NAMES_IN_FOLDERS = FILES + 3, PROGRAM = NAMES_IN_FOLDERS + 2 };
+enum { DIRECTORY = 1, UMASK, FLAGS, OWN_PATH, SPARE_PATH, FILES };
+enum { NAMES_IN_FOLDERS = FILES + 3, PROGRAM = NAMES_IN_FOLDERS + 2 };
 enum { LOOK_MS = 25, COMPARED_BYTES = 4096 };
 
 static _Noreturn void give_up(const char *what) {
@@ -35,6 +37,29 @@ static char *file_for(char *path, const char *name_in_folder) {
     if (!*name_in_folder || stat(path, &found) || !S_ISDIR(found.st_mode)) return path;
     if (asprintf(&inside, "%s/%s", path, name_in_folder) < 0) give_up(path);
     return inside;
+}
+
+static int has_submitted_text(const char *path) {
+    struct stat own, copy;
+    if (stat(path, &own) || stat(SCRIPT_COPY, &copy) || !S_ISREG(own.st_mode) || own.st_size != copy.st_size) return 0;
+    FILE *first = fopen(path, "re"), *second = fopen(SCRIPT_COPY, "re");
+    off_t equal = 0;
+    while (first && second && equal < own.st_size && getc(first) == getc(second)) equal++;
+    if (first) fclose(first);
+    if (second) fclose(second);
+    return equal == own.st_size;
+}
+
+/* The command of a job that another has submitted names the copy. It gets its own path only if that has the same text,
+ * since `sbatch $0` must go on working when the caller has used the file for something else, or there never was one. */
+static void name_script(char **argv) {
+    char *path = argv[OWN_PATH], **word = argv + PROGRAM, *value, description[DESCRIPTION_BYTES];
+    while (*word && strcmp(*word, SCRIPT_COPY)) word++;
+    if (*word) *word = has_submitted_text(path) ? path : argv[SPARE_PATH];
+    if (!*path || *word == argv[SPARE_PATH]) return;
+    close(open_file((char[]){SCRIPT_UNREAD}, O_WRONLY | O_CREAT));
+    if (asprintf(&value, "%s%s", describe_start(description, path), path) < 0 || setenv(SCRIPT_VARIABLE, value, 1))
+        give_up(path);
 }
 
 static void copy_news(const int readers[3]) {
@@ -71,6 +96,7 @@ int main(int argc, char **argv) {
     pid_t script = fork();
     if (script < 0) give_up("fork");
     if (!script) {
+        name_script(argv);
         for (int fd = 0; fd < 3; fd++) dup2(files[fd], fd);
         sigprocmask(SIG_SETMASK, &usual, 0);
         execvp(argv[PROGRAM], argv + PROGRAM);

@@ -169,3 +169,40 @@ def test_the_stand_in_cancels_a_list_of_members(me, sh, gate):  # noqa: F811
     gate.open()
     wait_until(lambda: not sh("squeue -h"), 300)
     assert sh(f"sacct -nP -o State -j {array}").split() == ["CANCELLED", "COMPLETED", "CANCELLED", "CANCELLED"]
+
+
+@pytest.mark.parametrize("first", ["member", "driver"])
+def test_the_member_with_the_arrays_id_submits_one_analysis_of_all(me, first):  # noqa: F811
+    me.script("driver", "#SBATCH -n 1\nsbatch -Q member")
+    me.script(
+        "member",
+        "#SBATCH -a 3-4\necho $SLURM_ARRAY_TASK_ID >result.$SLURM_ARRAY_TASK_ID\nall=$SLURM_ARRAY_JOB_ID\n"
+        "[ $SLURM_JOB_ID != $all ] || sbatch -Q -d afterok:$all --wrap 'cat result.? >mean'",
+    )
+    me("run", "--output", "out", first)
+    assert [path.read_text() for path in (me.cwd / "out").rglob("mean")] == ["3\n4\n"]
+
+
+@pytest.mark.parametrize("own", ["$SLURM_JOB_ID", "${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID"])
+def test_the_member_with_the_arrays_id_goes_on_from_its_own_files(me, own):  # noqa: F811
+    me.script(
+        "member",
+        "#SBATCH -a 1-2\n[ $SLURM_JOB_ID != $SLURM_ARRAY_JOB_ID ] || mark=!\necho $SLURM_ARRAY_TASK_ID$mark >state\n"
+        f"sbatch --parsable -d afterok:{own} --wrap 'cat state'",
+    )
+    legs = [me("logs", job).stdout.strip() for job in completed(me, "member")]
+    me("wait", *legs)
+    assert [me("logs", leg).stdout for leg in legs] == ["1!\n", "2\n"]
+
+
+def test_a_dependency_that_may_mean_a_member_or_its_array_fails_with_a_remedy_that_works(me):  # noqa: F811
+    text = (
+        "#SBATCH -a 1-2\ntouch result.$SLURM_ARRAY_TASK_ID\n[ $SLURM_JOB_ID = $SLURM_ARRAY_JOB_ID ] || exit 0\n"
+        "sbatch -Q -d afterok:$SLURM_JOB_ID --wrap true\nsbatch -Q -d afterok:%s --wrap 'echo result.? >seen'"
+    )
+    remedy = "${SLURM_ARRAY_JOB_ID}_[$SLURM_ARRAY_TASK_MIN-$SLURM_ARRAY_TASK_MAX]"
+    me.script("member", text % "$SLURM_ARRAY_JOB_ID")
+    assert remedy in me("wait", me("submit", "member").stdout.split()[0], status=1).stderr
+    me.script("member", text % remedy)
+    me("run", "--output", "out", "member")
+    assert [path.read_text() for path in (me.cwd / "out").rglob("seen")] == ["result.1 result.2\n"]

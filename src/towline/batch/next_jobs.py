@@ -18,7 +18,8 @@ from towline.batch.login_profile import after_profile
 from towline.batch.own_options import likeness_of, options_for, override, own_lines
 from towline.batch.plan import programs_for, queue_job, widest_step
 from towline.batch.request import Request, take_options
-from towline.batch.shells import SCRIPT_FILE, command_for_copy, interpreter_of, is_login, shell_among
+from towline.batch.script_uses import shared_id_in
+from towline.batch.shells import command_for, interpreter_of, is_login, shell_among
 from towline.batch.variables import names_in_folders
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import JobSpec, Program, SuccessCheck
@@ -26,7 +27,7 @@ from towline.protocol.own_options import Options
 from towline.protocol.queue_calls import CALLER, SubmitCall
 from towline.protocol.queue_job import Queue
 from towline.protocol.settings import Submitter
-from towline.protocol.software import RUN_PATH
+from towline.protocol.software import RUN_PATH, SCRIPT_FILE, SPARE_SCRIPT
 
 _OF_THE_ARRAY = re.compile(r"SLURM_ARRAY_\w+|PBS_ARRAY\w+|TOWLINE_MEMBER")  # a member passes these on like its own
 NEVER_STARTS = "a job that another submits starts only when that one has ended"
@@ -65,10 +66,10 @@ def next_job(queue: Queue, words: Sequence[str], text: str, caller: Caller, alia
     options, operands = operands_of(queue, words)
     name, *arguments = operands or ["wrap" if "wrap" in options.switches else "sbatch" if queue == "slurm" else "STDIN"]
     directives, own = list(directives_in(text)), caller.spec.queue
-    if own and name == f"{RUN_PATH}/{SCRIPT_FILE}":  # as in `sbatch $0`
+    if own and name in (f"{RUN_PATH}/{SCRIPT_FILE}", f"{RUN_PATH}/{SPARE_SCRIPT}"):  # as in `sbatch $0`
         name = own.command
     request = read_directives(name, directives, queue, caller.env)
-    likeness, first = likeness_of(name, directives, request), caller.spec.first_script
+    likeness, first = likeness_of(name, text, directives, request), caller.spec.first_script
     _take(request, list(words))
     lines = [each.text for each in own_lines(directives)]
     known = list(first.lines) if first else own.own_directives if own else []
@@ -90,8 +91,8 @@ def next_job(queue: Queue, words: Sequence[str], text: str, caller: Caller, alia
     new_queue.callers_umask, new_queue.callers_limits = caller.umask, caller.soft_limits
     if own:
         new_queue.modules_home, new_queue.own_directives = own.modules_home, own.own_directives
-    is_arrays_id = own and own.array_id == caller.id  # only in a script that an earlier release has started
-    follows = {CALLER if job == caller.id and not is_arrays_id else job: how for job, how in request.follows.items()}
+    new_queue.shared_id = shared_id_in([text]) if members else None
+    follows = {CALLER if _means_caller(job, caller) else job: how for job, how in request.follows.items()}
     new_queue.follows = {CALLER: "any", **follows}
     new_queue.from_login = not request.exports_all or bool(own and own.from_login)
     lasting, passed = _variables(request, caller)
@@ -103,7 +104,7 @@ def next_job(queue: Queue, words: Sequence[str], text: str, caller: Caller, alia
             passed |= {k: v for k, v in after_profile(profile, login, passed, text).items() if k not in given}
     env = {name: value for name, value in {**lasting, **passed}.items() if value is not None}
     new_queue.exported, new_queue.unset = sorted(passed.keys() & env.keys()), sorted(passed.keys() - env.keys())
-    argv = [*command_for_copy(interpreter, text, new_queue.modules_home, new_queue.command), *arguments]
+    argv = [*command_for(interpreter, f"{RUN_PATH}/{SCRIPT_FILE}", new_queue.modules_home), *arguments]
     success = SuccessCheck(text=ours.success_text or "", file=ours.success_file, step=ours.success_step or UNSET)
     script = Program(ranks=1, argv=argv, executable=argv[0], source="site")
     spec = replace(
@@ -128,6 +129,20 @@ def next_job(queue: Queue, words: Sequence[str], text: str, caller: Caller, alia
         **dict.fromkeys(("member", "memory_per_rank_bytes", "submitted_inputs")),
     )
     return SubmitCall(spec=spec, members=members, is_singleton=request.is_singleton)
+
+
+def _means_caller(word: str, caller: Caller) -> bool:
+    """Whether a dependency names the caller alone. If an earlier release started it, a shared id means its array."""
+    own = caller.spec.queue
+    if not (own and word == caller.id == own.array_id):
+        return word == caller.id
+    if own.shared_id == "unclear":
+        raise Refusal(
+            f"{word} is the id both of this member and of its array, and the script does not show which it means. Write"
+            " ${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID for the member, or"
+            " ${SLURM_ARRAY_JOB_ID}_[$SLURM_ARRAY_TASK_MIN-$SLURM_ARRAY_TASK_MAX] for the array"
+        )
+    return own.shared_id == "member"
 
 
 def _slots_for_nodes(request: Request, caller: JobSpec) -> int:

@@ -6,6 +6,7 @@ command line only if its script is like the first one. The options of the call i
 
 import dataclasses
 import os
+import zlib
 from collections.abc import Collection, Iterable, Sequence
 
 from blake3 import blake3
@@ -13,9 +14,11 @@ from msgspec.structs import asdict
 
 from towline.batch.directives import Directive
 from towline.batch.request import Request
+from towline.batch.script_uses import programs_of
 from towline.protocol.base import Refusal
 from towline.protocol.own_options import FirstScript, Likeness, Options
 
+_MOST_PROGRAMS = 16  # each member's spec holds them
 SIZES = ("ranks", "cores_per_rank", "memory_per_rank_bytes")
 OVERRIDING = (*SIZES, "time_s", "name")  # the options for which the queues have directives
 
@@ -38,15 +41,27 @@ def settled_by(call: Request) -> set[str]:
     return {name for name, value in zip(OVERRIDING, values, strict=True) if value}
 
 
-def likeness_of(script: str, directives: Sequence[Directive], request: Request) -> Likeness:
+def likeness_of(script: str, text: str, directives: Sequence[Directive], request: Request) -> Likeness:
     """`request` has the directives alone."""
     parts = map(dataclasses.asdict, request.components)
-    text = "\n".join(str(each) for each in directives if not each.why_unread)
+    header = "\n".join(str(each) for each in directives if not each.why_unread)
     return Likeness(
         name=os.fsencode(request.name or os.path.basename(script)).decode(errors="replace"),
         sizes=[{name: value for name, value in part.items() if value is not None} for part in parts],
-        directives=text and blake3(os.fsencode(text)).hexdigest(8),
+        directives=header and blake3(os.fsencode(header)).hexdigest(8),
+        programs=sorted(zlib.crc32(os.fsencode(each)) for each in programs_of(text))[:_MOST_PROGRAMS],
     )
+
+
+def _is_leg(new: Likeness, first: Likeness) -> bool:
+    """Equal directives prove nothing, since a model and its serial analysis may both ask for one node or one task."""
+    if new.name == first.name:
+        return True
+    if not new.directives:
+        return False
+    if any(part.keys() & {"tasks", "tasks_per_node"} for part in new.sizes):
+        return set(first.programs) <= set(new.programs)
+    return not set(first.programs).isdisjoint(new.programs)
 
 
 def options_for(first: FirstScript, likeness: Likeness, lines: Iterable[str], call: Request) -> Options:
@@ -56,8 +71,9 @@ def options_for(first: FirstScript, likeness: Likeness, lines: Iterable[str], ca
     is_namesake = likeness.name == old.name or "" != likeness.directives == old.directives
     has_same_sizes = likeness.sizes == old.sizes and all(getattr(own, name) == getattr(old_own, name) for name in SIZES)
     has_same_nodes = call.part.nodes in (None, first.nodes)
-    withheld = set() if is_namesake else {"name"}
-    if not (has_same_sizes and (is_namesake or any(old.sizes))):
+    is_leg = _is_leg(likeness, old)
+    withheld = set() if is_namesake and is_leg else {"name"}
+    if not (has_same_sizes and is_leg):
         withheld |= {*SIZES, "time_s"}
     given = combined([first.given] if first.given else [], without=withheld | (set() if has_same_nodes else {"ranks"}))
     return combined([own, given], without=settled_by(call))

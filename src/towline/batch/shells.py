@@ -4,13 +4,9 @@ import os
 import re
 import shlex
 
-from towline.protocol.software import RUN_PATH
-
-SCRIPT_FILE = "batch-script"  # in the run directory: the copy of the script that runs
 SCRIPTS_SUFFIX = re.compile(r"\.((ba|k|z|t?c)?sh|slurm|sbatch|pbs)$")
 _SHELL = re.compile(r"(ba|da|k|z|t?c)?sh(?=[\d.]*$)")
 _HERE_DOCUMENT = re.compile(r"""(?<!<)<<-?[ \t]*['"\\]?([A-Za-z_]\w*)""")
-_FOLDER_OF_ZERO = re.compile(r"""\b(?:dirname|realpath|readlink)(?: +-[\w-]+)* +"?\$\{?0\b|\$\{0%/""")
 _LOGIN = re.compile(r"--login|-[a-zA-Z]*l[a-zA-Z]*")
 
 
@@ -49,20 +45,6 @@ def without_here_documents(code: str) -> str:
 
 def is_login(interpreter: list[str]) -> bool:
     return bool(shell_among(interpreter[:1]) and _LOGIN.fullmatch(interpreter[-1]))
-
-
-def command_for_copy(interpreter: list[str], text: str, modules_home: str, original: str) -> list[str]:
-    """A shell script that takes its folder from $0 keeps the `original` path there, since nothing lies by the copy."""
-    copy, shell = f"{RUN_PATH}/{SCRIPT_FILE}", shell_among(interpreter)
-    command = command_for(interpreter, copy, modules_home)
-    if not (shell in ("sh", "bash", "dash", "ksh") and _FOLDER_OF_ZERO.search(text)):
-        return command
-    if "BASH_SOURCE" in text:  # it may compare that with $0, to learn whether it is sourced
-        return command
-    start = (
-        [*command[:-2], command[-2].removesuffix('"$0"') + copy] if modules_home else [*command[:-1], "-c", f". {copy}"]
-    )
-    return [*start, original]
 
 
 def command_for(interpreter: list[str], script: str, modules_home: str = "") -> list[str]:

@@ -82,8 +82,11 @@ def _pbs(spec: JobSpec, queue: QueueJob, job: JobId, env: Mapping[str, str]) -> 
 def known_id(spec: JobSpec, job: JobId, level: int) -> str:
     """The id that the job's scripts see. That is the one which `sbatch` printed, if a job called that.
 
-    It is never that of an array, so it always means this job alone.
+    It is that of an array only if the scripts may look for the member which has that id.
     """
+    if spec.queue and spec.queue.shared_id:
+        is_first = spec.queue.alias and spec.queue.variables.get("SLURM_ARRAY_TASK_MIN") == str(spec.member)
+        return spec.queue.array_id if is_first else job
     if spec.queue and spec.queue.array_id == job and level >= Since.FIRST_MEMBERS_ID:
         return first_members_id(job)
     return spec.queue.alias if spec.queue and spec.queue.alias and spec.member is None else job

@@ -146,11 +146,11 @@ def read_batch_script(job: Job) -> tuple[Job, BatchScript | None]:
     given = given_elsewhere(job, lines)
     if not (queue := "slurm" if isinstance(job, SbatchJob) else queue_of(directives)):
         refuse_other_queues(name, directives)
-        return job, BatchScript(name, text, None, likeness_of(name, directives, Request("slurm")), lines, given)
+        return job, BatchScript(name, text, None, likeness_of(name, text, directives, Request("slurm")), lines, given)
     if queue == "slurm" and not text.startswith("#!"):
         raise Refusal(f"{name} does not start with a line such as #!/bin/sh")
     request = read_directives(name, directives, queue, os.environ)
-    likeness = likeness_of(name, directives, request)
+    likeness = likeness_of(name, text, directives, request)
     if isinstance(job, SbatchJob):
         take_options(request, OPTIONS[queue], [*job.sbatch_options])
     sizes = {"ranks": job.ranks, "cores_per_rank": job.cores_per_rank, "memory_per_rank": job.memory_per_rank}

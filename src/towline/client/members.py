@@ -256,6 +256,8 @@ def _member(
     filled = templates.fill(directory, values)
     if spec.queue and start:
         spec.queue.copy = copies.take(fill_command(job.commands[0].argv, values), programs[0], start, directory, filled)
+        if spec.queue.copy and number is not None:
+            spec.queue.shared_id = copies.shared_id(spec.queue.copy, resolver.code)
     member = Member(spec, directory, {}, named, filled, code=resolver.code)
     return member, bundle.finish()
 

@@ -25,6 +25,7 @@ class Likeness(Record):
     name: str  # that the queue would give it
     sizes: list[dict[str, int]]  # what the directives of each component say of nodes, tasks, cores and memory
     directives: str  # a hash of all of them. Empty if it has none
+    programs: list[int] = []  # a hash of each that it is seen to run, or the lowest of those
 
 
 class FirstScript(Record, omit_defaults=True):

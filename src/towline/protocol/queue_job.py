@@ -7,6 +7,7 @@ from towline.protocol.base import JobId, Record
 
 Queue = Literal["slurm", "pbs"]
 Ending = Literal["ok", "notok", "any"]  # as in the queues' afterok, afternotok and afterany
+SharedId = Literal["member", "array", "unclear"]
 
 
 def dependencies_of(named: Iterable[tuple[Sequence[JobId], Ending]]) -> tuple[dict[JobId, Ending], list[list[JobId]]]:
@@ -42,8 +43,8 @@ class ScriptCopy(Record):
     """The script as it was at its submission. As under a queue, that is what runs, whatever becomes of the file."""
 
     number: int  # among the texts of its submission
-    command: list[str]  # runs it, in the place of the first words of the program's `argv`
-    replaced_words: int
+    replaced_words: int  # the first of the program's `argv`, which end with the script's path
+    interpreter: list[str] = []  # with its option
 
     @property
     def file(self) -> str:
@@ -70,6 +71,9 @@ class QueueJob(Record, omit_defaults=True):
     signal: EarlySignal | None = None
     in_turn: bool = False  # its own array has %1, so the coordinator lets each member follow the one before
     array_id: JobId = ""  # that of the array's first member. The coordinator sets it
+    # Set if an array's scripts may compare SLURM_JOB_ID with SLURM_ARRAY_JOB_ID. These are then equal in the first
+    # member, and this tells what that member means by a dependency on that id.
+    shared_id: SharedId | None = None
     # Those of `JobSpec.needs` that a dependency names. As on a shared file system, the job finds what they changed.
     follows: dict[JobId, Ending] = {}
     # The members of each array that `afternotok` names. In `follows` any ending will do for them.

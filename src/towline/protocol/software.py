@@ -33,6 +33,8 @@ UNKNOWN_IDENTITY = 1
 # As every process of a job sees them, on every node.
 BUNDLE_PATH = "/dev/fd/1023/root-bundle"
 RUN_PATH = "/proc/self/fd/1023"
+SCRIPT_FILE = "batch-script"  # in the run directory: a batch script as it was submitted
+SPARE_SCRIPT = f"spool/{SCRIPT_FILE}"  # the same, as the name of a script that has no file of its own
 JOB_PATH = "/dev/fd/800"
 
 # What an operating system installs. Every machine has its own, and no two are alike.

@@ -108,6 +108,7 @@ def _comparable(spec: JobSpec) -> JobSpec:
             received=[],
             beside=None,
             copy=None,
+            shared_id=None,
             one_must_fail=[],
             names_in_folders=[],
         )

@@ -14,7 +14,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import IO, Any
 
-from towline.batch.shells import SCRIPT_FILE, interpreter_of, shell_among
+from towline.batch.shells import interpreter_of, shell_among
 from towline.pilot.files.cuts.saved_files import in_job
 from towline.pilot.files.owner.puts import put_file_id
 from towline.pilot.files.replica.model import Inode
@@ -23,7 +23,7 @@ from towline.pilot.lead.gang import Gang
 from towline.pilot.lead.traces import trace_pattern
 from towline.protocol.gang import ListReads, PlaceFiles
 from towline.protocol.levels import Since
-from towline.protocol.software import COPIES
+from towline.protocol.software import COPIES, SCRIPT_FILE
 from towline.store.tree import File, read_tree
 from towline.store.tree_content import StoredContent
 from towline.store.tree_put import read_put

@@ -12,7 +12,7 @@ from towline.pilot.files.errors import readable
 from towline.pilot.files.outside.shared_memory import SharedMemory, is_always_allowed
 from towline.protocol.jobs import WRITABLE_VARIABLE
 from towline.protocol.levels import Since
-from towline.protocol.software import CACHES_FOLDER, KNOWN_CACHE
+from towline.protocol.software import CACHES_FOLDER, KNOWN_CACHE, SPARE_SCRIPT
 from towline.store.paged.names import TOPS
 
 _KERNEL = (b"/dev/", b"/proc/", b"/sys/")
@@ -35,6 +35,10 @@ class Outside:
         as_given = (os.fsencode(os.path.normpath(path)).rstrip(b"/") + b"/" for path in writable if path)
         self._named_as_given = (*self._writable, *as_given)  # the submitter's links may differ from this node's
         self._copies = re.compile(rb"^%b/bundle-\w+/root(?=/)" % re.escape(bytes(context.cache_dir.resolve())))
+        spool, script = map(re.escape, os.path.split(bytes(context.run_dir.top.resolve() / SPARE_SCRIPT)))
+        self._beside_script = re.compile(
+            rb"%b/(?!(%b|sed\w{6})$)(?=[^/]*[^/.])" % (spool, script)
+        )  # `sed -i` may edit it
         self._first_rank = context.launch.nodes[context.node].ranks[0]
         self._fence, self._site = context.fence, context.launch.nodes[context.node].endpoint.site
         self.on_node, self.is_of_another_process = context.fence.on_node, context.fence.is_of_another_process
@@ -57,6 +61,13 @@ class Outside:
         self, real_path: bytes, *, certain: bool = True, rank: int | None = None, is_file: bool = True
     ) -> int:
         """The error for a call that changes the path, or 0. Not `certain`: it only opens it for reading and writing."""
+        if self._is_strict and (beside := self._beside_script.match(real_path)):
+            self._fail(
+                f"the program tried to write {readable(real_path[beside.end() :])} beside its batch script, where it"
+                " would be lost. The script runs from a temporary folder, since it was submitted without a file, or its"
+                " file has changed since. Write below $SLURM_SUBMIT_DIR or $PBS_O_WORKDIR."
+            )
+            return errno.EROFS
         if await self.memory.may_change(real_path, self._first_rank if rank is None else rank, is_file=is_file):
             return 0
         if self._fence.is_up and (error := self._judge_fenced(real_path, certain)):
