@@ -13,6 +13,6 @@ Those that were the product's have their own files, such as [equal-writes-use-up
 ## A trap's `exit`, and a bucket that outlived its test
 
 `test_the_signal_comes_ahead_of_the_time_limit_which_ends_nothing` failed once, with status 138 after the trap had run. Its trap ended with a bare `exit`, which gives the status of the
-command before the trap. That is the `wait` which the signal interrupts, unless the `sleep` has ended first. The trap now says `exit 0`. The cause was reasoned from the output, and not brought about again.
+command before the trap. That is the `wait` which the signal interrupts, unless the `sleep` has ended first. The trap now says `exit 0`. Outside Towline, the old trap gave 138 in 1 of 50 runs on one core, as a rank has, and in 99 of 100 on many.
 
 `test_the_bucket_alone_holds_a_sites_data` counted another test's object, since `moto` keeps buckets for the whole process. The fixture now drops them.

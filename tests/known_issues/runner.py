@@ -1,8 +1,15 @@
-"""Each line of docs/known-issues.md has a test here, until its fix brings a proper one."""
+"""Each of the README's known issues has a test here, until its fix brings a proper one."""
 
 import functools
+from pathlib import Path
 
 import pytest
+
+CASES = Path(__file__).with_name("cases")
+
+
+def case_names():
+    return sorted(folder.name for folder in CASES.iterdir() if not folder.name.startswith("_"))
 
 
 class BugShows(Exception):

@@ -1,0 +1,10 @@
+# A repeat of a `csh` job under its key is refused once a folder above its directory has changed
+
+**Open.** `tests/known_issues/cases/csh-jobs-key-counts-folders-above/` shows it.
+
+Kind: broken promise
+Rank: 3
+Area: Clients
+Avoid: Look the job up with `status`.
+Made by: no fix
+Found by: a model testing the system
