@@ -1,17 +1,15 @@
 # A script pipes `srun` into `head` or `grep -m1`, and the model is killed half way while the job completes; Slurm's `srun` lets it finish.
 
-**Open.** `tests/known_issues/cases/closed-pipe-kills-the-step/` shows it.
+Found by the tester of batch scripts. `srun ./model | head -n 2` left a part of the result, and the job completed.
 
-Kind: wrong answer
-Rank: 2
-Area: Launchers
-Promise: docs/batch-scripts.md: "Submit a script for Slurm or PBS as it is. It runs once, as under `sbatch`".
-Trigger: `srun ./model | head -n 2 > start.log`, or any reader that leaves early. A launcher whose output cannot be written, as with `>&-`, does the same.
-Expected: The model runs to its end and `srun` exits 0. Slurm 22.05 did so in all three cases: it drops the output that it cannot write.
-Got: The launcher dies of SIGPIPE, its ranks are killed, the result file has a part of its 20 lines, and the job is `completed` with no word about it.
-Cause: native/launcher/launcher.c:61 leaves SIGPIPE at its default, and line 82 gives up on any failed write. pilot/lead/launched_steps.py then takes the step for abandoned. Seen.
-Repeats: 2 of 2
-Control: With a reader that reads to the end, all 20 lines are there.
-Known: no
-Fix: As `srun`, ignore SIGPIPE, and drop the output for a descriptor of the launcher's own that fails.
-Found by: the tester of batch scripts
+**Cause.** The launcher died of SIGPIPE, or gave up at any failed write, and the lead took the step for abandoned.
+
+**Fix.** As `srun`, the launcher ignores SIGPIPE, and drops output on `EPIPE` and `EBADF`. A full disk still fails the step. `mpiexec` still dies with
+its reader. The file of `-o` or `-e` no longer takes the number of a stream that the script has closed, which sent stdout into the file of `-e`. The
+rule is in C, since a restored launcher of an earlier release would not know a new instruction.
+
+**Cost.** `srun yes | head` no longer ends by itself.
+
+**Test.** `tests/pilot/test_step_ends.py`. One older test [has changed](../changed-tests/steps.md).
+
+**For users.** If a script piped `srun` into `head` or `grep -m`, check that its model ran to the end.

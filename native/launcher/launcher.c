@@ -4,6 +4,7 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <poll.h>
+#include <search.h>
 #include <signal.h>
 #include <stdio.h>
 #include <string.h>
@@ -13,6 +14,7 @@
 
 enum { DATA_BYTES = 1 << 16, NO_DATA = -1, OPEN_FILE = -1, SIGNAL_CHECK_MS = 500 };
 enum { NO_LEAD = 2000000002 }; /* never a real descriptor, so a poll of it ends at once */
+enum { MOST_LOW_FD = 768, FIRST_HIGH_FD = 1024, MOST_KEPT_FD = 60000 }; /* the libraries need those in between */
 enum { WAIT, WRITE, OPEN, EXIT, READ };
 static const int PASSED_ON[] = {SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGTERM};
 static _Atomic int32_t signals;
@@ -47,6 +49,34 @@ static void ask_lead(void) {
     shim_leave();
 }
 
+/* Output files stay open while descriptors last, since the step may rename them. Any other is closed by the next. */
+static int open_file(char *path, int flags) {
+    static int passing = -1, has_table;
+    ENTRY *kept = flags != O_RDONLY && has_table ? hsearch((ENTRY){path}, FIND) : 0;
+    if (kept) return (long)kept->data;
+    close(passing);
+    if ((passing = open(path, flags, 0666)) < 0) give_up(path, 1);
+    if (flags == O_RDONLY) return passing;
+    long file = fcntl(passing, F_DUPFD, 3);
+    if (file > MOST_LOW_FD) {
+        close(file);
+        file = fcntl(passing, F_DUPFD, FIRST_HIGH_FD);
+    }
+    if (file < 0) return passing;
+    close(passing); /* it may have the number of a stream that the script has closed */
+    has_table = has_table || hcreate(MOST_KEPT_FD);
+    passing = file < MOST_KEPT_FD && has_table && hsearch((ENTRY){strdup(path), (void *)file}, ENTER) ? -1 : file;
+    return file;
+}
+
+static void write_output(int fd, int may_drop) {
+    for (long done = 0, more; done < answer.bytes; done += more > 0 ? more : 0) {
+        more = write(fd, answer.data + done, answer.bytes - done);
+        if (more < 0 && may_drop && (errno == EPIPE || errno == EBADF)) return;
+        if (more < 0 && errno != EAGAIN) give_up("the step's output", 1);
+    }
+}
+
 /* A rank of a step begins here, since only the job's own processes see its directories and programs by their names. */
 static int become_rank(const char *directory, const char *input, char **argv) {
     int file = *input ? open(input, O_RDONLY | O_CLOEXEC) : 0;
@@ -60,6 +90,8 @@ static int become_rank(const char *directory, const char *input, char **argv) {
 int main(int argc, char **argv) {
     if (argc > 3 && !strcmp(*argv, "towline-rank")) return become_rank(argv[1], argv[2], argv + 3);
     for (size_t i = 0; i < sizeof PASSED_ON / sizeof *PASSED_ON; i++) signal(PASSED_ON[i], note_signal);
+    int may_drop = !strcmp(*argv, "srun"); /* its step outlives the reader of its output, and mpiexec's does not */
+    if (may_drop) signal(SIGPIPE, SIG_IGN);
     prctl(PR_SET_NAME, *argv);
     shim_on_restore(forget_lead);
     if (!getcwd(question.data, DATA_BYTES)) give_up("the current directory", 1);
@@ -73,15 +105,8 @@ int main(int argc, char **argv) {
             if (question.bytes < 0) give_up(answer.data, 1);
             continue;
         }
-        if (answer.action == OPEN) {
-            close(file);
-            file = open(answer.data, answer.number, 0666);
-            if (file < 0) give_up(answer.data, 1);
-        }
-        for (long done = 0, more; answer.action == WRITE && done < answer.bytes; done += more > 0 ? more : 0) {
-            more = write(answer.number == OPEN_FILE ? file : answer.number, answer.data + done, answer.bytes - done);
-            if (more < 0 && errno != EAGAIN) give_up("the step's output", 1);
-        }
+        if (answer.action == OPEN) file = open_file(answer.data, answer.number);
+        if (answer.action == WRITE) write_output(answer.number == OPEN_FILE ? file : answer.number, may_drop);
         watched[1].revents = 0;
         while (!signals && !poll(watched, 1 + answer.wants_input, SIGNAL_CHECK_MS)) continue;
         question.bytes = watched[1].revents ? read(0, question.data, DATA_BYTES) : NO_DATA;

@@ -5,9 +5,11 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <signal.h>
+#include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/param.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -62,17 +64,49 @@ static void name_script(char **argv) {
         give_up(path);
 }
 
-static void copy_news(const int readers[3]) {
-    static char data[1 << 16], starts[3][COMPARED_BYTES];
+/* What has been copied of a file. Each look compares its two ends, and the look at the script's end all of it. */
+static struct copied {
+    char start[COMPARED_BYTES], end[COMPARED_BYTES];
+    uint64_t sum;
+} copied[3];
+static char data[1 << 16];
+
+static uint64_t add_to_sum(uint64_t sum, long bytes) {
+    for (long i = 0; i < bytes; i++) sum = (sum ^ (unsigned char)data[i]) * 0x100000001b3; /* FNV-1a */
+    return sum;
+}
+
+static int is_unchanged(int reader, off_t at, const struct copied *old, int compares_all) {
+    long known = MIN(at, COMPARED_BYTES), bytes;
+    if (pread(reader, data, known, 0) != known || memcmp(data, old->start, known)) return 0;
+    if (pread(reader, data, known, at - known) != known) return 0;
+    if (memcmp(data, old->end + COMPARED_BYTES - known, known)) return 0;
+    uint64_t sum = 0;
+    for (off_t done = 0; compares_all && done < at; done += bytes) {
+        if ((bytes = pread(reader, data, MIN(at - done, (off_t)sizeof data), done)) <= 0) return 0;
+        sum = add_to_sum(sum, bytes);
+    }
+    return !compares_all || sum == old->sum;
+}
+
+static void note_copied(struct copied *old, off_t at, long bytes) {
+    long fresh = MIN(bytes, COMPARED_BYTES);
+    if (at < COMPARED_BYTES) memcpy(old->start + at, data, COMPARED_BYTES - at);
+    memmove(old->end, old->end + fresh, COMPARED_BYTES - fresh);
+    memcpy(old->end + COMPARED_BYTES - fresh, data + bytes - fresh, fresh);
+    old->sum = add_to_sum(at ? old->sum : 0, bytes);
+}
+
+static void copy_news(const int readers[3], int compares_all) {
     struct stat file;
     for (int to = 1; to < 3; to++) {
         if (!readers[to] || fstat(readers[to], &file)) continue;
         off_t at = lseek(readers[to], 0, SEEK_CUR);
-        long known = at < COMPARED_BYTES ? at : COMPARED_BYTES;
-        if (file.st_size < at || pread(readers[to], data, known, 0) != known || memcmp(data, starts[to], known))
+        if (at < 0) continue; /* it is a pipe */
+        if (file.st_size < at || !is_unchanged(readers[to], at, &copied[to], compares_all))
             at = lseek(readers[to], 0, SEEK_SET); /* it has been written anew */
         for (long bytes; at < file.st_size && (bytes = read(readers[to], data, sizeof data)) > 0; at += bytes) {
-            if (at < COMPARED_BYTES) memcpy(starts[to] + at, data, COMPARED_BYTES - at);
+            note_copied(&copied[to], at, bytes);
             fwrite(data, 1, bytes, to == 1 ? stdout : stderr);
         }
     }
@@ -103,12 +137,12 @@ int main(int argc, char **argv) {
         give_up(argv[PROGRAM]);
     }
     while (waitpid(script, &status, WNOHANG) != script) {
-        copy_news(readers);
+        copy_news(readers, 0);
         poll(0, 0, LOOK_MS);
     }
-    copy_news(readers);
+    copy_news(readers, 1);
     pid_t copier = fork(); /* for what background processes still write. pilot/image/leftovers.py ends it after them */
-    for (; !copier; poll(0, 0, LOOK_MS)) copy_news(readers);
+    for (; !copier; poll(0, 0, LOOK_MS)) copy_news(readers, 0);
     if (WIFEXITED(status)) return WEXITSTATUS(status);
     sigdelset(&all, WTERMSIG(status));
     sigprocmask(SIG_SETMASK, &all, 0);

@@ -169,7 +169,7 @@ async def test_a_step_ends_with_its_launcher_and_gets_its_signals(two_sites):
     script = """
         await() { until [ -e $1.0 -a -e $1.1 ]; do sleep 0.05; done; }
         timeout 0.5 srun sleep 1000; echo $?
-        srun yes | head -n 1
+        mpiexec yes | head -n 1
         srun sh -c 'touch a.$PMI_RANK; exec sleep 1000' & await a; kill -KILL $!
         srun sh -c 'trap "echo told; exit 0" USR1; touch b.$PMI_RANK; while :; do sleep 0.05; done' 2>/dev/null &
         await b; kill -USR1 $!; wait $!; echo $?

@@ -196,8 +196,8 @@ class Ranks(Protocol):
 
     def is_running(self, rank: int, known_pid: int) -> bool: ...
 
-    def families(self) -> Mapping[int, Sequence[int]]:
-        """All of each rank's processes, parents first."""
+    def families(self, ranks: Collection[int] | None = None) -> Mapping[int, Sequence[int]]:
+        """All of each rank's processes, parents first. Without `ranks`, those of all."""
 
     def forget_stored(self) -> None: ...
 

@@ -81,3 +81,4 @@ class Since:
     FIRST_MEMBERS_ID = 6  # an array's first member knows itself by another id than the array's
     PUT_LOGS_ARE_OLD = 6  # a log that was put, and then read, casts the same doubt on the success text as an input
     TRACES_OF_MADE_SCRIPTS = 6  # the trace of a script that the job wrote shows no success
+    MEMORY_OF_A_NODE = 6  # steps that run at once share the memory of the node that the script asked for

@@ -451,13 +451,13 @@ class Processes:
         is_lenient = is_waiting and self._context.launch.repeats < RESTARTS_IN_VAIN
         return CannotCut(str(error)) if is_lenient else self._patience.judge(error)
 
-    def families(self) -> dict[int, list[int]]:
+    def families(self, ranks: Collection[int] | None = None) -> dict[int, list[int]]:
         tops = {rank: [pid] if pid and not self._ranks[rank].ending.done() else [] for rank, pid in self.pids().items()}
         for pid in self._orphans():
             with contextlib.suppress(OSError):
                 if (rank := rank_of(pid)) is not None:
                     tops.setdefault(rank, []).append(pid)
-        return {rank: _with_offspring(pids) for rank, pids in tops.items()}
+        return {rank: _with_offspring(pids) for rank, pids in tops.items() if ranks is None or rank in ranks}
 
     def look_for_suspended(self) -> None:
         if problem := self._suspensions.look(pid for pids in self.families().values() for pid in pids):

@@ -23,6 +23,7 @@ from towline.pilot.lead.gang import Gang
 from towline.pilot.lead.last_steps import LastSteps, StepWords
 from towline.pilot.lead.launcher_calls import PendingCall
 from towline.pilot.lead.linger import awaited_names
+from towline.pilot.lead.step_queue import StepQueue
 from towline.pilot.lead.step_streams import Outlets, StepInput, StepOutput
 from towline.pilot.node.saved_steps import FrozenSteps
 from towline.pilot.node.stand_ins import Action, Call, CannotLaunch, Instruction, Launcher
@@ -35,6 +36,7 @@ from towline.protocol.steps import FIRST_LAUNCHED, MAIN, Inherited, Step, StepRe
 
 _LONG_POLL_S = 30.0
 _LAUNCHER_CHECK_S = _LIMIT_CHECK_S = 0.25
+_WAITING_PER_CHECK = 16  # with more launchers in the queue, each is looked for less often
 _FEED_BYTES = 1 << 20
 _KILLED_STATUS = 137  # as from srun, whose ranks get SIGKILL
 _CANCELLED = Failure(text="it was cancelled before its start", exit_status=_KILLED_STATUS)
@@ -77,7 +79,6 @@ class _Live:
     changes: Wakeup = field(default_factory=Wakeup)
     is_abandoned: bool = False  # its launcher has gone
     is_launcher_idle: bool = False  # it has followed every instruction that it was given
-    is_restored: bool = False
     signals_sent: int = 0
     began_s: float = 0.0  # on this node's clock, as if it had always run here
     outlets: Outlets | None = None  # once it has its slots
@@ -112,7 +113,9 @@ class LaunchedSteps:
         self._pending: dict[int, PendingCall] = {}  # by number: their launchers are still reading files
         self._nodes, self._sruns = nodes_of(self._spec), 0
         self._placed: dict[int, Step] = {}  # by number: all that hold slots
-        self._slots_changed, self._starting = Wakeup(), asyncio.Lock()
+        self._queue, self._may_fit = StepQueue(), asyncio.Event()
+        self._giving: asyncio.Task[None] | None = None
+        self._restored: set[int] = set()  # the steps of the checkpoint, until the first start after it
         self._next_number, self._next_id = FIRST_LAUNCHED, 1
         self.last = LastSteps()
 
@@ -120,12 +123,17 @@ class LaunchedSteps:
     def is_idle(self) -> bool:
         return not self._placed
 
+    @property
+    def waiting(self) -> int:
+        return len(self._queue)
+
     def resume(self, saved: bytes) -> None:
         steps = msgspec.msgpack.decode(saved, type=_Saved) if saved else _Saved()
         self._pending, self._sruns, self.last = steps.pending, steps.sruns, steps.last
         self._next_number = max([self._next_number, *(number + 1 for number in self._pending)])
         for each in steps.launched:
-            self._add(_Live(each, is_restored=True))
+            self._add(_Live(each))
+        self._restored = set(self._live)
 
     def _add(self, live: _Live) -> None:
         saved = live.saved
@@ -183,8 +191,6 @@ class LaunchedSteps:
         if data is not None:
             saved.input.add(data)
         live.changes.notify()
-        if live.is_cancelled:
-            self._slots_changed.notify()
         live.is_launcher_idle = not saved.output.waiting
         if saved.output.waiting:
             return saved.output.take(), saved.wants_input
@@ -203,7 +209,6 @@ class LaunchedSteps:
         self._live.pop(live.saved.number, None)
         live.is_abandoned = True
         live.changes.notify()
-        self._slots_changed.notify()
 
     # A step's life.
 
@@ -222,11 +227,42 @@ class LaunchedSteps:
         self._drop(live)
 
     async def _watch_launcher(self, live: _Live) -> None:
-        while not live.is_abandoned and self._gang.own.is_running(live.saved.launcher):
-            await live.changes.until(lambda: live.is_abandoned, _LAUNCHER_CHECK_S)
-        live.is_abandoned = True
+        number = live.saved.number
+        while self._look_for_launcher(live):
+            if number in self._queue:
+                wait_s = _LAUNCHER_CHECK_S * max(1, len(self._queue) / _WAITING_PER_CHECK)
+                await live.changes.until(lambda: number not in self._queue, wait_s)
+            else:
+                await live.changes.until(lambda: live.is_abandoned, _LAUNCHER_CHECK_S)
+
+    def _look_for_launcher(self, live: _Live) -> bool:
+        """Returns whether it is still there."""
+        if not (live.is_abandoned or self._gang.own.is_running(live.saved.launcher)):
+            live.is_abandoned = True
+            live.changes.notify()
+        return not live.is_abandoned
+
+    async def _give_out_slots(self) -> None:
+        """Nothing else takes slots, so a place that it has found stays free."""
+        while await self._may_fit.wait():
+            self._may_fit.clear()
+            for number in self._queue.firsts():
+                if await self._offer_slots(self._live[number]):
+                    self._may_fit.set()
+                    break
+
+    async def _offer_slots(self, live: _Live) -> bool:
+        """Returns False, without having waited, if the step does not fit."""
+        if not (step := self._find_place(live.saved)):
+            return False
+        if self.is_idle and self._look_for_launcher(live) and not live.is_cancelled:
+            await self._around.hold_start(live.saved.number in self._restored)
+        if self._look_for_launcher(live) and not live.is_cancelled:
+            self._place(live, step)
+            self._restored.clear()  # the next boundary is not the one that was saved
+        self._queue.discard(live.saved.number)
         live.changes.notify()
-        self._slots_changed.notify()
+        return True
 
     def _find_place(self, saved: Launched) -> Step | None:
         placed, request = self._placed.values(), saved.request
@@ -250,20 +286,15 @@ class LaunchedSteps:
         return await self._gang.ask_some(live.processes, request, reply)
 
     async def _start(self, live: _Live) -> None:
-        saved, step = live.saved, None
-        while not step:
-            await self._slots_changed.until(lambda: live.is_cancelled or self._find_place(saved))
-            async with self._starting:
-                if self.is_idle and not live.is_cancelled:
-                    await self._around.hold_start(live.is_restored)
-                if live.is_cancelled:
-                    return self._release(live, _CANCELLED)
-                if step := self._find_place(saved):
-                    self._place(live, step)
-                    for each in self._live.values():  # the next boundary is not the one that was saved
-                        each.is_restored = False
-        if not await self._create_files(live):
+        saved = live.saved
+        self._giving = self._giving or self._tasks.start(self._give_out_slots())
+        self._queue.add(saved.number, saved.request)
+        self._may_fit.set()
+        await live.changes.until(lambda: live.is_cancelled or saved.number in self._placed)
+        self._queue.discard(saved.number)
+        if live.is_cancelled or not await self._create_files(live):
             return self._release(live, _CANCELLED)
+        step = self._placed[saved.number]
         await self._gang.own.files.flush()  # so that its ranks see what the script has written
         async with self._around.between_cuts():
             saved.input = StepInput.of(step)
@@ -289,7 +320,7 @@ class LaunchedSteps:
         self._conclude(live.saved, failure)
         live.changes.notify()
         if self._placed.pop(live.saved.number, None):
-            self._slots_changed.notify()
+            self._may_fit.set()
             self._around.on_end(killed)
 
     def _time_left(self, live: _Live) -> tuple[float, Failure]:

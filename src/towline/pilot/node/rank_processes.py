@@ -36,6 +36,7 @@ from towline.pilot.node import step_notes
 from towline.pilot.node.cores import CoreClaim
 from towline.pilot.node.diagnosis import Diagnosis
 from towline.pilot.node.environment import build_environment, find_executable, of_the_site
+from towline.pilot.node.memory_limits import Allowance, MemoryLimits
 from towline.pilot.node.memory_use import use_above
 from towline.pilot.node.mpi_start import ModelMarks
 from towline.pilot.node.output import Output
@@ -337,7 +338,7 @@ class RankProcesses:
     def _adopt(self, ranks: Sequence[int]) -> None:
         pids = self.processes.pids()
         spawned = {process: each for each in self._steps for process in _spawned_of(each)}
-        families = {} if spawned.keys() >= set(ranks) else self.processes.families()
+        families = {} if spawned.keys() >= set(ranks) else self.processes.families(set(ranks))
         for rank in ranks:
             self._statuses[rank] = asyncio.ensure_future(self.processes.wait(rank))
             self._statuses[rank].add_done_callback(lambda _: self._changes.notify())
@@ -508,19 +509,24 @@ class RankProcesses:
         return self._oom_seen_s is not None and now_s() - self._oom_seen_s < 10 * MEMORY_CHECK_S
 
     async def outgrown_memory(self) -> tuple[int, Failure]:
-        """Waits until a rank uses more than the job asked for. Meanwhile it keeps `oom_killed` up to date."""
-        limits = {slot: limit for slot in self._cores if (limit := self._spec.size_at(slot).memory_bytes)}
+        """Waits until ranks use more than the job asked for. Meanwhile it keeps `oom_killed` up to date."""
+        limits = MemoryLimits(self._spec, self._context.launch.level)
+        has_limits = any(self._spec.size_at(slot).memory_bytes for slot in self._cores)
         while True:
             await asyncio.sleep(MEMORY_CHECK_S)
             self.oom_killed()
-            for rank, pids in self._processes_by_rank().items() if limits else ():
-                if (slot := self._slot_of(rank)) is None or not (limit_bytes := limits.get(slot)):
-                    continue
-                name, each = self._name_of(rank), self._steps.of(rank)
-                limit_bytes *= each.places.slots_for(each.step.rank_of(rank)) if each.places else 1
-                if used := await use_above(limit_bytes, pids, self._context):
-                    text = f"{name} ran out of memory: it uses {used >> 20} MiB of {limit_bytes >> 20} asked for"
-                    return rank, Failure(text=with_stderr(text, self.stderr_tail(rank)))
+            sharers: dict[Allowance, dict[int, list[int]]] = {}
+            for rank, pids in self._processes_by_rank().items() if has_limits else ():
+                if (slot := self._slot_of(rank)) is not None and not (each := self._steps.of(rank)).has_outgrown_memory:
+                    sharers.setdefault(limits.allowance(each.step, slot), {})[rank] = pids
+            for allowance, families in sharers.items():
+                pids = [pid for family in families.values() for pid in family]
+                if allowance.size_bytes and (used := await use_above(allowance.size_bytes, pids, self._context)):
+                    rank = max(families.items(), key=lambda pair: sum(map(memory.own_bytes, pair[1])))[0]
+                    if largest := self._steps.find(rank):  # its step may have ended during the count
+                        largest.has_outgrown_memory = True
+                        text = allowance.excess_text(self._name_of(rank), len(families), used)
+                        return rank, Failure(text=with_stderr(text, self.stderr_tail(rank)))
 
     def _processes_by_rank(self) -> dict[int, list[int]]:
         """A job of an earlier release was never charged for orphans, or for the children of other threads."""

@@ -34,6 +34,7 @@ class Action(enum.IntEnum):
     WAIT = native.WAIT
     WRITE = native.WRITE  # the data to the descriptor `number`, or to OPEN_FILE
     # The file that the data names, with the flags `number`, in place of the last. If it cannot, it exits with 1.
+    # A name that it has opened for writing before gives the same file again.
     OPEN = native.OPEN
     EXIT = native.EXIT  # with the status `number`
     READ = native.READ  # the open file's next bytes, which come with the next question in place of input
@@ -67,6 +68,10 @@ class Call(Record):
 
 
 class Launchers(Protocol):
+    @property
+    def waiting(self) -> int:
+        """How many steps wait for slots."""
+
     def launch(self, call: Call) -> int:
         """Returns the number of the new step. Raises CannotLaunch."""
 

@@ -1,4 +1,4 @@
-"""The empty files by which a launched step's processes say what a wait status cannot (native/image/step_notes.c)."""
+"""The empty files by which a step's processes say what a wait status cannot (native/image/step_notes.c)."""
 
 from towline.pilot.run_directory import RunPath
 from towline.protocol.jobs import Mpi
@@ -6,7 +6,7 @@ from towline.protocol.steps import Step
 
 
 def _has_note(run_dir: RunPath, step: Step, pattern: str) -> bool:
-    return bool(step.request) and any((run_dir / f"world-{step.first_id}").names(pattern))
+    return any((run_dir / f"world-{step.first_id}" if step.request else run_dir).names(pattern))
 
 
 def has_killed(run_dir: RunPath, step: Step, pid: int | None) -> bool:
@@ -16,7 +16,7 @@ def has_killed(run_dir: RunPath, step: Step, pid: int | None) -> bool:
 
 def other_mpi_fault(run_dir: RunPath, step: Step, process: int, mpi: Mpi) -> str | None:
     """That fault is Towline's, so it fails the job. A script would mostly go on without its model."""
-    if not _has_note(run_dir, step, f"other-mpi-{process}"):
+    if not (step.request and _has_note(run_dir, step, f"other-mpi-{process}")):
         return None
     if mpi.startswith("openmpi"):
         remedy = "Name it in full in the script, and leave out --open-mpi"

@@ -32,11 +32,6 @@ class StepPlaces:
         earlier = self._slots[:rank].count(slot)
         return f"rank-{slot}-0-{earlier}" if earlier else f"rank-{slot}"
 
-    def slots_for(self, rank: int) -> int:
-        """How many slots' memory it may use. As under a queue, a step's ranks on a node share all that it has."""
-        node = self._node_of[rank]
-        return max(1, len(self._nodes[node].slots) // len(self._ranks_on[node]))
-
     def variables(self, rank: int, *, describes_size: bool) -> dict[str, str]:
         node, ranks, per_node = self._node_of[rank], len(self._slots), count_list(map(len, self._ranks_on))
         values = {

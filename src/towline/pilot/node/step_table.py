@@ -17,6 +17,7 @@ class NodeStep:
     fabric: Fabric | None = None  # a serial step has none
     pipes: StepPipes | None = None  # of a launched step. The output of a planned one is the job's
     places: StepPlaces | None = None  # of a launched step
+    has_outgrown_memory: bool = False  # it is about to be killed, so no other step need make room
 
 
 class StepTable:

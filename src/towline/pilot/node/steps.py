@@ -27,6 +27,8 @@ from towline.protocol.gang import Failure, StepState
 from towline.protocol.spawned import is_spawned
 from towline.protocol.steps import BEFORE, Step, planned_steps
 
+_WAITING_PER_COLLECTION = 64
+
 
 def fabric_part(step: Step) -> str:
     """The name under which a snapshot holds the step's messages."""
@@ -66,6 +68,7 @@ class NodeSteps:
         self._watchers = Tasks(around.crash)
         self._ended_traffic = Traffic()
         self._is_ending = False
+        self._uncollected = 0  # ended steps
         addresses.write(context)
         for step in planned_steps(context.launch.spec):
             self._add(step, {})
@@ -172,10 +175,21 @@ class NodeSteps:
         self.processes.forget(each)
         self._ended_traffic = _sum_of([msgspec.structs.replace(self._ended_traffic, pairs=[]), each.fabric.profile()])
         each.pipes.close()
-        self._closing.start(_close_and_free(each.fabric))
+        self._closing.start(self._close_and_free(each.fabric))
         del self.table.by_number[each.step.number], self._work[each.step.number]
         self._states = {number: state for number, state in self._states.items() if number != each.step.number}
         self._around.publish(self._states)
+
+    async def _close_and_free(self, fabric: Fabric) -> None:
+        """Cycles of references keep an ended step's shared memory mapped, and a proxy seldom collects those unasked.
+
+        A collection also visits all that is kept for the steps that wait, so it comes less often if those are many.
+        """
+        await fabric.close()
+        self._uncollected += 1
+        if self._uncollected * _WAITING_PER_COLLECTION > (self.table.launchers.waiting if self.table.launchers else 0):
+            self._uncollected = 0
+            asyncio.get_running_loop().call_soon(gc.collect)
 
     def _update(self, each: NodeStep, **changed: Any) -> None:
         state = msgspec.structs.replace(self._states.get(each.step.number, StepState()), **changed)
@@ -276,12 +290,6 @@ class NodeSteps:
             if each.pipes:
                 each.pipes.close()
         await together(fabric.close() for _, fabric in self._fabrics())
-
-
-async def _close_and_free(fabric: Fabric) -> None:
-    """Cycles of references keep an ended step's shared memory mapped, and a proxy seldom collects those unasked."""
-    await fabric.close()
-    asyncio.get_running_loop().call_soon(gc.collect)
 
 
 def _breaks_the_world(ending: Ending) -> bool:

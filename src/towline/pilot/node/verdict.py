@@ -20,7 +20,7 @@ class Ending:
     abort_code: int | None = None
     unfinished: str | None = None  # how it left MPI, if it did not finalize
     lowered_limits: tuple[str, ...] = ()  # the node's hard limits that are below the submitter's, as commands
-    is_own_kill: bool = False  # a process of its own launched step has sent it SIGKILL
+    is_own_kill: bool = False  # a process of its own step has sent it SIGKILL
     crash: str = ""  # where it, or a process whose end it has passed on, met the fault
 
     @property

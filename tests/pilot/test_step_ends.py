@@ -1,0 +1,69 @@
+"""A step ends only for its own reasons, and all of its output arrives."""
+
+import shlex
+import sys
+
+import pytest
+
+from tests.pilot.test_steps import batch, outcome, through_restarts
+from towline.pilot.node.memory_limits import MemoryLimits
+from towline.protocol.jobs import JobSpec, Program
+from towline.protocol.orders import Broken, Exited
+from towline.protocol.steps import Step, StepRequest
+
+
+async def test_srun_drops_what_nobody_reads_and_fails_on_a_full_disk(two_sites):
+    script = """
+        model='seq 900000 && seq 900000 >&2 && echo whole >>ends'
+        srun sh -c "$model" 2>&1 | head -n 1; echo ${PIPESTATUS[0]}
+        srun -e errors sh -c "$model" >&-; echo $? $(wc -l <errors) $(wc -l <ends)
+        srun echo lost >/dev/full; echo full $?
+        mpiexec -n 1 yes | head -n 1
+    """
+    _, stdout, _ = await outcome(two_sites, 2, script)
+    assert stdout.splitlines() == ["1", "0", "0 1800000 4", "full 1", "y"]
+
+
+async def test_a_ranks_log_is_followed_through_a_rename_and_moves(two_sites):
+    model = """
+        echo start; echo warned >&2; until [ -s out.$PMI_RANK ] && [ -s err.$PMI_RANK ]; do sleep 0.05; done
+        mv out.$PMI_RANK err.$PMI_RANK kept; sleep 0.5; echo end; echo warned again >&2
+    """
+    script = f"mkdir kept; srun -o out.%t -e err.%t sh -c '{model}'; ls; cat kept/*"
+    exited, _ = await through_restarts(two_sites, await batch(two_sites, 2, script), seed=1)
+    assert await two_sites.printed(exited) == "kept\n" + "warned\nwarned again\n" * 2 + "start\nend\n" * 2
+
+
+def using(mib, seconds):
+    code = f"import os, time; rank = int(os.environ['SLURM_PROCID']); x = b'x' * (({mib}) << 20); time.sleep({seconds})"
+    return shlex.join([sys.executable, "-c", code])
+
+
+async def test_the_ranks_and_steps_on_a_node_share_its_memory(rig):
+    script = f"""
+        srun {using("200 * (rank == 0)", 2)}; echo within $?
+        srun {using("300 if rank == 2 else 60", 1000)} || echo beyond
+        srun -n 1 {using(150, 1000)} & srun -n 1 {using(300, 1000)} || echo the larger; kill $! && echo alone
+    """
+    _, stdout, stderr = await outcome(rig, 4, script, sites="a", memory_per_rank_bytes=100 << 20)
+    assert stdout.splitlines() == ["within 0", "beyond", "the larger", "alone"]
+    assert "error: rank 2 of " in stderr and "the 4 ranks on its node use" in stderr and "of 400 asked for" in stderr
+
+
+@pytest.mark.parametrize(("level", "shares"), [(5, 4), (6, 2)])
+def test_a_short_node_has_as_much_as_a_full_one_and_an_old_job_no_less_than_it_had(level, shares):
+    program = Program(ranks=3, argv=["sh"], executable="sh", source="site", slots_by_node=[2, 1])
+    spec = JobSpec(programs=[program], inputs="", batch=True, memory_per_rank_bytes=100)
+    step = Step(number=3, name="", first_id=1, slots=[(2, 3)] * 4, request=StepRequest(launcher="srun"))
+    assert MemoryLimits(spec, level).allowance(step, 2).size_bytes == 100 * shares
+
+
+@pytest.mark.parametrize("where", ["rank", "before", "after", "batch"])
+async def test_a_planned_steps_own_sigkill_is_the_programs_failure(rig, where):
+    command = "exec timeout -s KILL 0.1 sleep 1000"
+    if where in ("before", "after"):
+        spec = await rig.spec(1, "true", **{where: command})
+    else:
+        spec = await rig.spec(1, "sh", "-c", command, batch=where == "batch")
+    end = await rig.launch(spec, await rig.add_nodes("a")).report(Exited | Broken)
+    assert isinstance(end, Exited) and "signal 9" in end.failure
