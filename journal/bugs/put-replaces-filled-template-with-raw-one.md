@@ -1,17 +1,13 @@
 # `put` of an array's edited template replaces each member's filled file with the unfilled text, and says nothing
 
-**Open.** `tests/known_issues/cases/put-replaces-filled-template-with-raw-one/` shows it.
+**Found by** the tester of the command line and the Python API. The user changes an end time in the template, and runs `towline put gyre:1-2 nml`. "jobs 2-3 have nml, from now on". Both members then read `seed={member}`, and complete.
 
-Kind: wrong answer
-Rank: 3
-Area: Clients
-Promise: docs/jobs.md, "With `--template data`, each member gets the input file `data` with its own values filled in."
-Trigger: The user changes an end time in the template, and runs `towline put gyre:1-2 nml`.
-Expected: Each member keeps its own values, or the put is refused or warns that the file is a template.
-Got: "jobs 2-3 have nml, from now on". Both members then read `seed={member}`, and complete.
-Cause: client/putting.py, `put`, sends the file as it is, and nothing asks whether its place holds a filled template. Read; the effect was seen.
-Repeats: 3 of 3
-Control: Without the put they read their own seeds.
-Known: no. `input-from-overrides-template` was the same for `--input-from`.
-Fix: Fill the file for each member, or refuse it with a remedy, if the inputs mark its place as filled and it has placeholders.
-Found by: the tester of the command line and the Python API
+**Cause.** client/putting.py, `put`, sends the file as it is, and nothing asks whether its place holds a filled template.
+
+**Fix.** The job's spec records its templates, the files that they became, and the columns that were filled in. A put of such a file, or of its folder, is refused if it still has one of those placeholders.
+
+**Left.** Jobs of earlier releases, and the templates of `branch`, have no such record. Refusing any file with `{member}` in it would turn away scripts with `#TOWLINE` lines.
+
+**Test.** `tests/cli/test_stdin.py`, `test_a_put_is_refused_if_the_job_reads_something_that_was_made_from_the_file`.
+
+**For users.** `put` of a template gave the members the unfilled text.

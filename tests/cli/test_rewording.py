@@ -59,12 +59,12 @@ def test_a_job_gives_the_one_result_or_is_refused_with_a_remedy_that_works(user,
             [shell, "-c", script], cwd=user.cwd, env=user.env, capture_output=True, text=True, input=""
         )
 
-    if VARIABLES[name] is None:
-        assert f"--env SLURM_{name}=VALUE" in submit().stderr
-        options = f"--env SLURM_{name}=given"
     if cell in SIGNED:
         assert "{a:quoted}" in submit().stderr
         (user.cwd / "p.env").write_text("x={a:quoted}\n")
+    if VARIABLES[name] is None:
+        assert f"--env SLURM_{name}=VALUE" in submit().stderr
+        options = f"--env SLURM_{name}=given"
     [job] = submit().stdout.split()
     user("wait", job)
     assert user("logs", job).stdout == f"{cell}|{VARIABLES[name] or 'given'}|deck\n"

@@ -102,3 +102,14 @@ def test_a_batch_script_from_ssh_fails_only_if_a_rank_reads(user, step, expected
         job = silent.stdout.read().decode()
     [end] = ends(user, job)
     assert end == expected if expected.endswith("\n") else expected in end
+
+
+def test_a_put_is_refused_if_the_job_reads_something_that_was_made_from_the_file(user, script):  # noqa: F811
+    script("""mkdir in; echo 'seed={member}' >in/nml; echo old >deck; printf '#!/bin/sh\\n' >go.sh; chmod +x go.sh
+        printf '#!/bin/sh\\nuntil [ -e go ]; do sleep 0.1; done; cat in/nml -; echo {member}' >go.in""")
+    job = script("$T submit -n 1 --array 7 --template in/nml --template go.in:go.sh -- ./go.sh <deck").strip()
+    for name in ("in/nml", "in", "go.in"):
+        assert "is a template" in script(f"$T put {job} {name}", exits_with=1)
+    assert "standard input" in script(f"$T put $($T submit -n 1 --needs {job} -- cat <deck) deck", exits_with=1)
+    script(f"echo seed=8 >in/nml; touch go; $T put {job} in go; $T wait {job}")
+    assert user("logs", job).stdout == "seed=8\nold\n7\n"

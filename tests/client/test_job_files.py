@@ -535,3 +535,80 @@ def test_a_header_that_begins_with_a_hash_may_have_comments_below_it(tmp_path):
     (tmp_path / "p.csv").write_text("# case,scheme\n# in order\nwarm,old\ncold,new\n")
     with pytest.raises(Refusal, match="line 2: 1 values, but the header names 2"):
         read_parameters(tmp_path / "p.csv", {"case"})
+
+
+@pytest.mark.parametrize(
+    ("table", "problem"),
+    [
+        ("member,a\n1,10\n#REF!,20\n3,30\n", "spreadsheet's error"),
+        ("member;a\n1;10\n###;20\n", "spreadsheet's error"),
+        ("member\n1\n#N/A\n", "spreadsheet's error"),
+        ("a;b\n500;x\n2.000.000;y\n", "grouped digits"),
+        ("a,b\n1,x\n,\n3,z\n", "row is empty"),
+        ("a\n1\n\n3\n", "row is empty"),
+        *(
+            (f"member,a\n1,2\n2,{cell}\n", "not ASCII")
+            for cell in ("\u20131.5", "1e\u20113", "1.5\xd710\u207b\xb3", "10\xb2", "\xbd", "\u200e5", "\u22122")
+        ),
+    ],
+)
+def test_no_row_is_dropped_or_misread_in_silence(tmp_path, table, problem):
+    with pytest.raises(Refusal, match=f"line 3: .*{problem}"):
+        expand(job_in(tmp_path, table, command="true"))
+
+
+@pytest.mark.parametrize(
+    "table",
+    [
+        "member,a\n1,10\n#####\n#done!\n#2,20\n,\n3,30\n",
+        "a,b\n1,x\n\n3,z\n,\n,\n",
+        "a\n\n1\n\n3\n\n",
+        "host,version,years,grid\n192.168.100.200,1.200.300,1990\u20132000,10\xd710\n10.100.100.100,1.2.3,x,5\xd7100\n",
+    ],
+)
+def test_comments_spacing_and_labels_are_no_mistakes(tmp_path, table):
+    assert len(expand(job_in(tmp_path, table, command="true"))) == 2
+
+
+@pytest.mark.parametrize(
+    "code",
+    ['echo "a = @;"', "echo 'a = @;'", 'echo "one\n@ two"', "cat <<E\nx=@\nE\n", "x=`echo @`", 'sh -c "echo @ b"'],
+)
+def test_a_quoted_value_is_refused_wherever_its_quotes_do_not_count(code):
+    with pytest.raises(Refusal, match="brings its own quotes"):
+        fill(code.replace("@", "{a:quoted}"), {"a": "$5 `id`"})
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "# don't\necho @ # can't",
+        """: "it's" '"' \\"; echo @""",
+        'echo "$(echo @)"',
+        ': <<E\nan " odd\nE\necho @',
+        "sh <<'E'\necho @\nE",
+        ": ${#x} $((1<<2)); case a in a) echo @;; esac",
+    ],
+)
+def test_a_quoted_value_is_taken_beside_other_quotes(code):
+    filled = fill(code.replace("@", "{a:quoted}"), {"a": "$5 `id`"})
+    assert subprocess.check_output(["bash", "-c", filled]) == b"$5 `id`\n"
+
+
+def test_double_braces_alone_are_nothing_to_fill_in(tmp_path):
+    (tmp_path / "data").write_text("a={{a}}\n")
+    with pytest.raises(Refusal, match="nothing to fill in"):
+        expand(job_in(tmp_path, command="true", templates=["data"]))
+
+
+def test_a_filled_batch_script_has_no_other_directives_than_the_job(tmp_path):
+    job = Job(command="./job.sh", batch=True, array="4", input=tmp_path, templates=["job.in:job.sh"])
+    (tmp_path / "job.sh").write_text("#!/bin/sh\n#SBATCH -n 1\n")
+    for directives, problem in [("-n 3", "other directives"), ("-n 1 -o log.{member}", "such as %a")]:
+        (tmp_path / "job.in").write_text(f"#!/bin/sh\n#SBATCH {directives}\necho {{member}}\n")
+        with pytest.raises(Refusal, match=problem):
+            expand(job)
+    (tmp_path / "job.in").write_text("#!/bin/bash\n#SBATCH -n 1\n./tool{member}.sh\n")
+    (tmp_path / "tool4.sh").write_text("#!/bin/sh\n")
+    [member] = expand(job)
+    assert member.spec.queue.copy.interpreter == ["/bin/bash"] and tmp_path / "tool4.sh" in member.code

@@ -118,6 +118,7 @@ def next_job(queue: Queue, words: Sequence[str], text: str, caller: Caller, alia
         time_s=request.time_s,
         cores_per_rank=1,
         stdin=ours.stdin,
+        made=caller.spec.made and replace(caller.spec.made, stdin=[]),
         before=ours.before,
         after=ours.after,
         success=success if success.text else None,

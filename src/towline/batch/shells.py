@@ -6,7 +6,7 @@ import shlex
 
 SCRIPTS_SUFFIX = re.compile(r"\.((ba|k|z|t?c)?sh|slurm|sbatch|pbs)$")
 _SHELL = re.compile(r"(ba|da|k|z|t?c)?sh(?=[\d.]*$)")
-_HERE_DOCUMENT = re.compile(r"""(?<!<)<<-?[ \t]*['"\\]?([A-Za-z_]\w*)""")
+HERE_DOCUMENT = re.compile(r"""(?<!<)<<-?[ \t]*['"\\]?([A-Za-z_]\w*)""")
 _LOGIN = re.compile(r"--login|-[a-zA-Z]*l[a-zA-Z]*")
 
 
@@ -31,7 +31,7 @@ def split_here_documents(code: str) -> tuple[str, list[tuple[str, str]]]:
     kept, documents, lines, ends = [], [], iter(code.split("\n")), set(map(str.strip, code.split("\n")))
     for line in lines:
         kept.append(line)
-        for end in filter(ends.__contains__, _HERE_DOCUMENT.findall(line)):  # unlike the shift in $((1<<bits))
+        for end in filter(ends.__contains__, HERE_DOCUMENT.findall(line)):  # unlike the shift in $((1<<bits))
             body = []
             while (inner := next(lines, end)).strip() != end:
                 body.append(inner)

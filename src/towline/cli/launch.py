@@ -141,6 +141,7 @@ def _take_stdin(job: Job, option: str | None, taking: contextlib.AbstractContext
         if not option:
             _refuse_second_stdin(job, job.stdin)
         return ""
+    job.stdin_copied_from = names_of_stdin()
     name, taken = _name_of_stdin(job), click.get_current_context().with_resource(taking)
     job.stdin = name or taken.path
     return taken.withheld

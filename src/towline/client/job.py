@@ -200,6 +200,7 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     retries: int = 0
     stdin: str | None = None
     stdin_from: str = "."  # where a relative `stdin` is looked for besides `input`; `load` sets it
+    stdin_copied_from: list[str] = []  # the names of the file in `< FILE`, if `stdin` is a copy of it
     before: str | None = None
     after: str | None = None
     fail_if_stuck: str | None = None

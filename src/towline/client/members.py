@@ -20,10 +20,10 @@ from towline.client.needs import Needs
 from towline.client.placeholders import Values, columns_named_in, fill, fill_command
 from towline.client.script_copies import ScriptCopies
 from towline.client.table import read_parameters
-from towline.client.templates import MAX_TEMPLATE_BYTES, Templates
+from towline.client.templates import MAX_TEMPLATE_BYTES, Templates, filled_script
 from towline.client.units import parse_duration, parse_size
 from towline.host.raw_calls import refuse_untranslated_calls
-from towline.programs.batch_script import ScriptStart
+from towline.programs.batch_script import ScriptStart, find_script, has_directives
 from towline.programs.bundle import Bundle, Contents, Scope, files_of, identify, notes_for
 from towline.programs.instructions import compiled_for
 from towline.programs.machine import Machine
@@ -31,7 +31,7 @@ from towline.programs.resolve import Resolver
 from towline.programs.text_inputs import text_inputs
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import Deployment
-from towline.protocol.jobs import WRITABLE_VARIABLE, JobSpec, SuccessCheck
+from towline.protocol.jobs import WRITABLE_VARIABLE, JobSpec, MadeAtSubmission, SuccessCheck
 from towline.protocol.providers import ScriptSettings
 from towline.protocol.sizes import check_size
 from towline.store.tree_in import Filled
@@ -171,8 +171,14 @@ def _member(
     env = {name: fill(str(value), values) for name, value in job.env.items()}
     env.update({f"TOWLINE_PARAMETER_{name.upper()}": value for name, value in parameters.items() if value})
     start, seen_env = None, env
+    columns, copied = set[str](), list[str]()
+    filled, first = templates.fill(directory, values, columns), fill_command(job.commands[0].argv, values)[0]
+    on_disk = find_script(first, directory) if filled and len(job.commands) == 1 else None
+    is_examined = on_disk and (script or not has_directives(on_disk))  # with --no-batch, directives are comments
+    filled_text = filled_script(on_disk, directory, filled) if on_disk and is_examined else None
     if script:
-        text = script.text_for(fill_command(job.commands[0].argv, values)[0], directory)
+        text = script.text_for(first, directory)
+        text = filled_text or text
         start = ScriptStart(script.interpreter_of(text), machine.modules_of(text, directory, tuple(job.env.items())))
         seen_env = env | start.modules.variables
     bundle = Bundle(scope, machine.installations, directory, seen_env)
@@ -186,6 +192,8 @@ def _member(
     programs = script.sized(programs[0]) if script else programs
     before, after = optional(job.before, may_be_code=True), optional(job.after, may_be_code=True)
     resolver.add_command_line([before or "", after or ""])
+    for place, (_, content) in filled.items():
+        resolver.add_filled(directory / os.fsdecode(place), os.fsdecode(content))
     if stdin := optional(job.stdin):
         may_be_made = job.changes_its_inputs
         source = _find_stdin(stdin, directory, Path(job.stdin_from), may_be_made)
@@ -197,7 +205,7 @@ def _member(
         if source.is_relative_to("/proc/self/fd"):
             templates.refuse_unfilled(source, values)
         if not stdin:
-            bundle.stdin = source
+            bundle.stdin, copied = source, job.stdin_copied_from
     mpi = resolver.finish()
     if scope.elsewhere and job.raw_calls == "check":  # nodes check too, but only after the wait in a queue
         refuse_untranslated_calls(resolver.own_builds())
@@ -253,13 +261,24 @@ def _member(
         after=after,
         success=SuccessCheck(text=success, file=optional(job.success_file), step=success_step) if success else None,
     )
-    filled = templates.fill(directory, values)
+    places = [*(directory / os.fsdecode(place) for place in filled), *(template for template, _ in filled.values())]
+    stdin_places = _places_of(list(map(Path, copied)), directory)
+    if places or stdin_places:
+        spec.made = MadeAtSubmission(
+            templates=_places_of(places, directory), columns=sorted(columns), stdin=stdin_places
+        )
     if spec.queue and start:
         spec.queue.copy = copies.take(fill_command(job.commands[0].argv, values), programs[0], start, directory, filled)
         if spec.queue.copy and number is not None:
             spec.queue.shared_id = copies.shared_id(spec.queue.copy, resolver.code)
     member = Member(spec, directory, {}, named, filled, code=resolver.code)
     return member, bundle.finish()
+
+
+def _places_of(paths: Sequence[Path], directory: Path) -> list[str]:
+    """Of those that lie in the directory."""
+    inside = filter(None, (_name_within(directory, Path(os.path.abspath(path))) for path in paths))
+    return sorted({MadeAtSubmission.name_of(str(path.relative_to(directory))) for path in inside})
 
 
 def _not_left_to_sites(paths: Collection[str], specs: Sequence[JobSpec]) -> list[str]:

@@ -10,7 +10,16 @@ from towline.client.placeholders import Values, fill
 from towline.client.units import parse_duration, parse_size
 from towline.protocol.own_options import Options
 
-_NOT_IN_A_SCRIPT = ("command", "programs", "batch", "input", "stdin_from", "given", *REMOVED_SETTINGS)
+_NOT_IN_A_SCRIPT = (
+    "command",
+    "programs",
+    "batch",
+    "input",
+    "stdin_from",
+    "stdin_copied_from",
+    "given",
+    *REMOVED_SETTINGS,
+)
 # The field of `Options` for each field of `Job` that has one.
 OPTION_FOR = {name.removesuffix("_bytes").removesuffix("_s"): name for name in Options.__struct_fields__}
 

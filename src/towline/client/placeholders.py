@@ -12,6 +12,7 @@ import shlex
 from collections.abc import Mapping
 from decimal import Decimal, InvalidOperation
 
+from towline.client.shell_quoting import keeps_quoted
 from towline.client.table import Column, column_name
 from towline.protocol.base import Refusal
 
@@ -40,10 +41,11 @@ def _squeezed(heading: str) -> str:
     return "".join(heading.lower().split())
 
 
-def fill(text: str, values: Values, *, may_be_code: bool = False) -> str:
+def fill(text: str, values: Values, *, may_be_code: bool = False, used: set[str] | None = None) -> str:
     """Replaces `{name}` and `{name:FORMAT}`, and `{{word}}` by `{word}` where that would not be kept as it is.
 
     Other braces are kept. A text that Towline itself reads, such as a path or a name, takes any value.
+    The names that were filled in are added to `used`.
     """
     if "{" not in text:
         return text
@@ -67,8 +69,14 @@ def fill(text: str, values: Values, *, may_be_code: bool = False) -> str:
             return found[0]
         if (value := values[name]) is None:
             raise Refusal(f"the table has no value for {found[0]}")
-        if mark == ":" and form == "quoted" and shlex.quote(value) != value and _is_between_quotes(found):
-            raise Refusal(f"{found[0]} brings its own quotes for the value {value!r}: remove those around it")
+        if used is not None:
+            used.add(str(name))
+        gets_quotes = mark == ":" and form == "quoted" and shlex.quote(value) != value
+        if gets_quotes and (_is_between_quotes(found) or not keeps_quoted(text, found.start(), value)):
+            raise Refusal(
+                f"{found[0]} brings its own quotes for the value {value!r}: remove those around it. For a longer string"
+                f" or a here-document, first set a variable, as in x={found[0]}, and write $x there"
+            )
         if mark == ":" and form in ("text", "quoted"):
             return shlex.quote(value) if form == "quoted" else value
         shown = _format(found[0], value, form if mark == ":" else "") if mark else value

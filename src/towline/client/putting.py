@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import os
 import secrets
 from collections import defaultdict
@@ -13,6 +14,7 @@ from towline.client import output
 from towline.client.download import open_snapshot
 from towline.client.sending import upload_to_any_site
 from towline.client.session import Session
+from towline.client.templates import columns_in
 from towline.host.clock import now_s
 from towline.host.tasks import batches, for_each
 from towline.programs.text_inputs import holds_private_key
@@ -62,8 +64,10 @@ async def put(
     await asyncio.to_thread(check_files, files, may_send_keys=session.network.home.deployment.is_one_machine)
     waiting = _Waiting(problems={job.id: f"it has ended already, as {job.state}" for job in jobs if job.state in ENDED})
     groups: dict[tuple[str, ...], list[JobId]] = defaultdict(list)
+    placeholders_in = functools.cache(columns_in)
     for job in (job for job in jobs if job.state not in ENDED):
-        groups[places_of(files, job.input_path, directory)].append(job.id)
+        groups[places := places_of(files, job.input_path, directory)].append(job.id)
+        _refuse_unmade(job, dict(zip(places, files, strict=True)), placeholders_in)
     for places, ids in groups.items():
         for batch in batches(ids, api.MAX_JOBS_PER_REQUEST):
             key = await _send(session, list(batch), dict(zip(places, files, strict=True)), progress)
@@ -73,6 +77,28 @@ async def put(
     if waiting.problems:
         raise Refusal(_account(waiting), "not_placed")
     return {job: Placed(list(places), waiting.checkpoints[job]) for places, ids in groups.items() for job in ids}
+
+
+def _refuse_unmade(job: JobStatus, files: Mapping[str, Path], placeholders_in: Callable[[Path], set[str]]) -> None:
+    """A put sends files as they are. It fills no template, and takes no new copy of standard input."""
+    if not (made := job.made):
+        return
+
+    def sent_as(name: str) -> list[Path]:
+        tops = (top for top in (Path(name), *Path(name).parents) if str(top) in files)
+        return [file for top in tops if (file := files[str(top)] / Path(name).relative_to(top)).is_file()]
+
+    for file in (file for name in made.templates for file in sent_as(name)):
+        if unfilled := placeholders_in(file).intersection(made.columns):
+            raise Refusal(
+                f"{file} is a template of job {job.id}, and `put` would not fill {{{min(unfilled)}}} in. Put each"
+                " member's own filled file, with --to if it lies elsewhere"
+            )
+    for file in (file for name in made.stdin for file in sent_as(name)):
+        raise Refusal(
+            f"the standard input of job {job.id} is a copy of {file} as it was submitted, so the job would read the old"
+            " text. Submit it again. A file that is named with --stdin can be put until the job starts"
+        )
 
 
 def check_files(files: Sequence[Path], *, may_send_keys: bool) -> None:

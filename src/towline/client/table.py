@@ -5,6 +5,7 @@ import csv
 import io
 import itertools
 import re
+import unicodedata
 from collections.abc import Callable, Collection
 from pathlib import Path
 from typing import NamedTuple
@@ -14,20 +15,22 @@ from towline.host.text import read_text
 from towline.protocol.base import Refusal
 
 _NUMBER = re.compile(r"[-+]?(\d+\.?\d*|\.\d+)([eEdD][-+]?\d+)?")
+_ERROR = re.compile(r"#(\S+[!?]|N[ABDV]|[^\W\d]/[^\W\d]|#+)|(Err|Fehler):\d{3}")
+_GROUPED = "has a decimal comma or grouped digits. Write 1234.5, or 1, 2 for a list"
 # Values that spreadsheets write, and that a program would read as a different number or fail to read.
 _MISREAD = {
-    r"[-+]?([\d.]*(,\d+)+|\d{1,3}([\s'\u2019]\d{3})+(,\d+)?)(\.\d+)?([eEdD][-+]?\d+)?": (
-        "has a decimal comma or grouped digits. Write 1234.5, or 1, 2 for a list"
-    ),
-    r"#(\S+[!?]|N/?[ABDV]|#+)|(Err|Fehler):\d{3}": "is a spreadsheet's error",
-    r"(?=.*[^\x00-\x7f])[-+\u2212]?[\d\s.\uff0e]+([eEdD][-+\u2212]?\d+)?": (
-        "is a number written with characters that are not ASCII"
-    ),
+    r"[-+]?([\d.]*(,\d+)+|\d{1,3}([\s'\u2019]\d{3})+(,\d+)?)(\.\d+)?([eEdD][-+]?\d+)?": _GROUPED,
+    _ERROR.pattern: "is a spreadsheet's error",
 }
+_DOTTED = re.compile(r"[-+]?[1-9]\d{0,2}(\.\d{3}){2,}")
+_ADDRESS = re.compile(r"((25[0-5]|(2[0-4]|1\d|[1-9]|)\d)(\.|$)){4}")
+_POWER = re.compile(
+    r"(\s*[x*\xb7\xd7\u22c5]\s*10)?([\xb2\xb3\xb9\u2070-\u207b]+|\^[-+]?\d+)|\s*[\xb7\xd7\u22c5]\s*10-\d+"
+)
 _COLOUR = re.compile(r"#[0-9a-fA-F]{6}")
 # Words that stand for a value among numbers, and are never a unit or the label of a total.
 _SETTING = re.compile(r"(?i)auto|default|none|null|off|on|control|ctrl|random|true|false|yes|no|\.(true|false)\.")
-_MISSING = re.compile(r"NA|<NA>|N/A|n/a|NULL|\\N")
+_MISSING = re.compile(r"NA|<NA>|N/A|n/a|NULL|\\N|[\u2013\u2014]")
 _ROW_LABELS = ("", "unnamed_0")  # how pandas and R head the column of row labels that they add
 _LINES_SAMPLED = 20
 
@@ -36,6 +39,7 @@ class _Row(NamedTuple):
     line: int
     cells: list[str]  # without the empty cells at the end of the row
     width: int  # the number of cells, including those empty ones
+    gap: tuple[int, int] | None  # the width and the line of the widest row with no values just above it
 
 
 class Column(str):
@@ -85,6 +89,7 @@ def _rows(text: str) -> list[_Row]:
         delimiter = _delimiter(text)
     reader = csv.reader(io.StringIO(text), delimiter=delimiter, skipinitialspace=True, strict=True)
     rows, lines = [], text.split("\n")
+    gap: tuple[int, int] | None = None
     try:
         for row in reader:
             if lines[reader.line_num - 1].strip() == '""':  # how a table of one column is saved with a cell empty
@@ -93,7 +98,8 @@ def _rows(text: str) -> list[_Row]:
             while cells and not cells[-1]:
                 cells.pop()
             if cells:
-                rows.append(_Row(reader.line_num, cells, len(row)))
+                rows.append(_Row(reader.line_num, cells, len(row), gap))
+            gap = None if cells else max(gap or (0, 0), (len(row), reader.line_num))
             if len(rows) > 2 * MAX_MEMBERS:  # leaves room for comments
                 raise _Mistake(reader.line_num, f"an array may have {MAX_MEMBERS:,} members at most")
     except csv.Error as error:
@@ -130,7 +136,13 @@ def _without_title(rows: list[_Row], used: Callable[[], set[str]]) -> list[_Row]
 
 
 def _has_hash(row: _Row) -> bool:
-    return row.cells[0].startswith("#") and not _COLOUR.fullmatch(row.cells[0])
+    return row.cells[0].startswith("#") and not _COLOUR.fullmatch(row.cells[0]) and not _starts_with_error(row)
+
+
+def _starts_with_error(row: _Row) -> bool:
+    """By itself, a line of hashes or a word such as #done! is a comment."""
+    first, *others = row.cells
+    return bool(_ERROR.fullmatch(first)) and (first.isupper() or any(cell.strip("#") for cell in others))
 
 
 def _names_in(row: _Row) -> set[str]:
@@ -168,9 +180,10 @@ def _header(row: _Row) -> list[str]:
 
 def _members(names: list[str], rows: list[_Row]) -> dict[int, dict[str, str | None]]:
     members: dict[int, dict[str, str | None]] = {}
+    last = rows[-1]
+    if names[0] == "member":
+        rows = [row for row in rows if not row.cells[0].startswith("#") or _starts_with_error(row)]
     for row in rows:
-        if row.cells[0].startswith("#") and names[0] == "member":
-            continue
         values = _values(names, row)
         member = (values.pop("member") or "") if "member" in names else str(len(members) + 1)
         if not re.fullmatch(r"[0-9]{1,9}", member) or int(member) in members:
@@ -179,13 +192,15 @@ def _members(names: list[str], rows: list[_Row]) -> dict[int, dict[str, str | No
         if len(members) > MAX_MEMBERS:
             raise _Mistake(row.line, f"an array may have {MAX_MEMBERS:,} members at most")
     if not members:
-        raise _Mistake(rows[-1].line, "every row is a comment")
+        raise _Mistake(last.line, "every row is a comment")
+    _refuse_dots_between_groups(names, rows)
     _empty_missing_numbers(list(members.values()))
     if names[0] != "member":
         _refuse_comments(rows)
     if "member" not in names:
         _refuse_stray_text(rows)
         _refuse_text_around_numbers(names, rows)
+        _refuse_cleared_rows(names, rows)
     return members
 
 
@@ -199,7 +214,35 @@ def _values(names: list[str], row: _Row) -> dict[str, str | None]:
         for pattern, problem in _MISREAD.items():
             if re.fullmatch(pattern, value):
                 raise _Mistake(row.line, f"{value!r} {problem}")
+        if not value.isascii() and _is_numbers(_without_typography(value)):
+            raise _Mistake(row.line, f"{value!r} is a number written with characters that are not ASCII")
     return values
+
+
+def _without_typography(cell: str) -> str:
+    """Takes out what a paper or a word processor puts into a number. The result need not have the same value."""
+    plain = "".join({"Pd": "-", "Cf": ""}.get(unicodedata.category(each), each) for each in cell.replace("\u2212", "-"))
+    return unicodedata.normalize("NFKC", _POWER.sub("", plain)).replace("\u2044", "")
+
+
+def _refuse_dots_between_groups(names: list[str], rows: list[_Row]) -> None:
+    """Only among numbers, since a version or an address may look the same."""
+    for index in (index for index, name in enumerate(names) if name):
+        lines = {cell: row.line for row in reversed(rows) for cell in row.cells[index : index + 1] if cell}
+        others = [
+            cell for cell in lines if not (_is_numbers(cell) or _MISSING.fullmatch(cell) or _SETTING.fullmatch(cell))
+        ]
+        if all(map(_DOTTED.fullmatch, others)) and not all(map(_ADDRESS.fullmatch, others)):
+            first = min(others, key=lines.__getitem__)
+            raise _Mistake(lines[first], f"{first!r} {_GROUPED}")
+
+
+def _refuse_cleared_rows(names: list[str], rows: list[_Row]) -> None:
+    """Each later member would get the next one's row. A blank line is a row only in a table of one column."""
+    has_blank_rows = len(names) == 1 and not all(row.gap for row in rows)  # unless it is spaced out throughout
+    for width, line in (row.gap for row in rows if row.gap):
+        if width > 1 or has_blank_rows:
+            raise _Mistake(line, "this row is empty. Fill or delete it, or give the table a first column `member`")
 
 
 def _empty_missing_numbers(rows: list[dict[str, str | None]]) -> None:

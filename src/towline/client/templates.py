@@ -5,7 +5,9 @@ import os
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
+from towline.batch.directives import directives_in
 from towline.client.placeholders import Values, columns_named_in, fill
+from towline.programs.shell_text import read_script
 from towline.protocol.base import Refusal
 from towline.store.tree_in import Filled
 
@@ -18,27 +20,32 @@ class Templates:
     def __init__(self, entries: Sequence[str]) -> None:
         self._entries = entries
         self._read = functools.lru_cache(len(entries))(_read)
-        self._columns_in = functools.cache(_columns_in)
+        self._columns_in = functools.cache(columns_in)
 
-    def fill(self, directory: Path, values: Values) -> Filled:
+    def fill(self, directory: Path, values: Values, used: set[str]) -> Filled:
+        """Adds the columns that were filled in to `used`."""
         filled = {}
         for source, name in self._pairs(values):
             if name.startswith("/") or name.split("/")[0] in ("..", "."):
                 raise Refusal(f"say where in the working directory the template {source} goes, as in {source}:data")
             if (directory / name).is_dir() or not (directory / name).parent.is_dir():
                 raise Refusal(f"the template {source} cannot become {name}: name a file in a folder that exists")
-            result = self.text_for(directory / source, values, source)
+            result = self.text_for(directory / source, values, source, used)
             if result == self._read(directory / source).encode(errors="surrogateescape"):
                 raise Refusal(f"the template {source} has nothing to fill in. Write {{member}} or {{COLUMN}} in it")
             filled[os.fsencode(name)] = directory / source, result
         return filled
 
-    def text_for(self, source: Path, values: Values, shown: str = "") -> bytes:
-        text = self._read(source)
+    def text_for(self, source: Path, values: Values, shown: str = "", used: set[str] | None = None) -> bytes:
+        text, columns = self._read(source), set[str]()
         try:
-            return fill(text, values, may_be_code=True).encode(errors="surrogateescape")
+            if (result := fill(text, values, may_be_code=True, used=columns)) != text and not columns:
+                raise Refusal("there is nothing to fill in, since double braces stand for braces. Write single ones")
         except Refusal as refusal:
             raise Refusal(f"in the template {shown or source}: {refusal}") from None
+        if used is not None:
+            used |= columns
+        return result.encode(errors="surrogateescape")
 
     def made_from(self, path: Path, directory: Path, values: Values) -> Path | None:
         """The job's file that is filled from this one, if it is a template."""
@@ -60,7 +67,28 @@ class Templates:
             yield source, os.path.normpath(name or source)
 
 
-def _columns_in(path: Path) -> set[str]:
+def filled_script(script: Path, directory: Path, filled: Filled) -> str | None:
+    """Its text, if a template takes its place. The job has the file's directives, so they must be the same."""
+    by_path = {os.path.realpath(directory / os.fsdecode(name)): each for name, each in filled.items()}
+    if not (found := by_path.get(os.path.realpath(script))):
+        return None
+    template, text = found[0], os.fsdecode(found[1])
+    old, unfilled, new = (
+        [each for each in directives_in(version) if not each.why_unread]
+        for version in (read_script(script), read_script(template), text)
+    )
+    for before, after in zip(unfilled, new, strict=False):
+        if before != after and before.mark != "TOWLINE":
+            remedy = "In a file's name, write the queue's own sign for the member, such as %a"
+            raise before.refusal(f"the template {template}", f"{before.text}, and members share directives. {remedy}")
+    if list(map(str, old)) != list(map(str, unfilled)):
+        raise Refusal(
+            f"the template {template} has other directives than {script}, which it replaces. Copy it over that file"
+        )
+    return text
+
+
+def columns_in(path: Path) -> set[str]:
     with path.open("rb") as file:
         return columns_named_in(os.fsdecode(file.read(MAX_TEMPLATE_BYTES)).replace("TOWLINE_PARAMETER_", ""))
 

@@ -133,6 +133,17 @@ class Resolver:
         self._add_mentioned(texts)
         self._commands.add_script("\n".join(["", *texts]), is_python=is_python)
 
+    def add_filled(self, path: Path, text: str) -> None:
+        """Adds what a script names that only a template makes."""
+        if text.startswith("#!") or path.suffix in (".sh", ".py") or self._real(path) in self.code:
+            self._note_submitters(text)
+            self._add_named_in_script(path, text)
+            self._commands.add_interpreter(text)
+
+    def _add_named_in_script(self, path: Path, text: str) -> None:
+        self._add_mentioned([line for line in text.splitlines() if not line.lstrip().startswith("#")])
+        self._commands.add_script(text, is_python=path.suffix == ".py", path=path)
+
     def _note_submitters(self, text: str) -> None:
         if re.search(r"\b(sbatch|qsub)\b", text):
             self._submits = self._machine.shell.submits = True
@@ -301,8 +312,7 @@ class Resolver:
             and not self._real(path).is_relative_to(self._directory)
         ):
             self._bundle.add_all(modules_in(str(self._real(path).parent), self._machine.installations))
-        self._add_mentioned([line for line in text.splitlines() if not line.lstrip().startswith("#")])
-        self._commands.add_script(text, is_python=path.suffix == ".py", path=path)
+        self._add_named_in_script(path, text)
         if is_run or os.access(path, os.X_OK):
             self._commands.add_interpreter(text)
         return False

@@ -95,6 +95,18 @@ class Branching(Record):
     files: Digest | None = None  # those that it changes, as in `UserEvent`
 
 
+class MadeAtSubmission(Record):
+    """The inputs from which the client has made something else, which a later put of them would not make again."""
+
+    templates: list[str] = []  # and the files that they have become
+    columns: list[str] = []  # that were filled into those
+    stdin: list[str] = []  # the names of the file of which standard input is a copy
+
+    @staticmethod
+    def name_of(place: str) -> str:
+        return place.encode(errors="backslashreplace").decode()
+
+
 class JobSpec(Record):
     programs: list[Program]
     inputs: Digest  # a tree: the working directory at the start
@@ -106,6 +118,7 @@ class JobSpec(Record):
     software_id: str = ""  # a hash of the bundle that stays the same when a submission is repeated
     mpi: Mpi = "mpich"
     input_path: str = ""  # where the inputs were on the submitter's machine
+    made: MadeAtSubmission | None = None
     name: str = ""
     member: int | None = None
     members_at_once: int | None = None  # of its submission, the most that may run
@@ -261,7 +274,8 @@ class JobStatus(Record):
     goes_on_from: tuple[JobId, float] | None = None
     branched_from: JobId = ""  # the parent of this job, or of the first leg of its chain
     rerun_of: list[JobId] = []  # the last few jobs of which it is a rerun, directly or not
-    input_path: str = ""  # this and the next two are as in `JobSpec`
+    input_path: str = ""  # this and the next three are as in `JobSpec`
+    made: MadeAtSubmission | None = None
     deliveries: list[Delivery] = []
     datasets: list[DatasetUse] = []
     array_id: JobId = ""  # this and the next are as in `QueueJob`

@@ -1,6 +1,7 @@
 """Stores real files as a tree: a job's input directory as `tree_scan.py` has listed it, or the files of a bundle."""
 
 import asyncio
+import contextlib
 import os
 import stat
 from collections.abc import Collection, Iterator, Mapping, Sequence
@@ -128,7 +129,10 @@ class _Scan:
             if b"/" in path and (parent is None or parent.text):
                 raise Refusal(f"a template cannot become {os.fsdecode(path)}, which lies behind a link")
             status = template.stat()
-            self.add_text(File(path, stat.S_IMODE(status.st_mode), mtime_of(status), len(text)), text)
+            mode = stat.S_IMODE(status.st_mode)
+            with contextlib.suppress(OSError):  # a program that is written over stays executable
+                mode |= os.stat(scanned.paths.directory + b"/" + path).st_mode & 0o111
+            self.add_text(File(path, mode, mtime_of(status), len(text)), text)
         for real in sorted(outside):
             self.add_found(real, real, outside[real])
 

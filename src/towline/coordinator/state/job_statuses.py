@@ -82,6 +82,7 @@ class JobStatuses:
             alias=spec.queue.alias if spec.queue else "",
             call=self._call_of(job, spec),
             input_path=spec.input_path,
+            made=spec.made,
             deliveries=spec.deliveries,
             datasets=spec.datasets,
             events=job.events,
