@@ -8,3 +8,5 @@ Area: Clients
 Avoid: Look the job up with `status`.
 Made by: no fix
 Found by: a model testing the system
+
+`csh` finds its directory by calling `stat` on each folder above it. Leaving out the times of those folders was tried. It breaks the promise for a job that prints `date -r ..`, which makes the same call.

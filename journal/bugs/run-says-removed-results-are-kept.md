@@ -1,17 +1,11 @@
 # `run` says that the results are kept, and how to fetch them, after its job has been removed
 
-**Open.** `tests/known_issues/cases/run-says-removed-results-are-kept/` shows it.
+**Found by** the tester of the command line and the Python API. The job of a suspended or slow `run` completes, and `remove` deletes it before `run` has brought the files back. "the job is kept, and may not have ended", and "the results ... are kept", with two commands that fail.
 
-Kind: wrong message
-Rank: 3
-Area: Clients
-Promise: docs/commands.md, "If the results cannot all be written, they are kept, and `run` prints the command that fetches them."
-Trigger: The job of a suspended or slow `run` completes, and `remove` deletes it before `run` has brought the files back.
-Expected: `run` says that the job has been removed, with its results.
-Got: "the job is kept, and may not have ended", and "the results ... are kept", with two commands that fail.
-Cause: cli/custody.py, `running` and `delivering`, print those notes for every error. Seen.
-Repeats: 3 of 3
-Control: With no removal the file comes back.
-Known: no
-Fix: Leave them out for a `Refusal` with the code `unknown_job`. In an array, go on with the other members.
-Found by: the tester of the command line and the Python API
+**Cause.** cli/custody.py, `running` and `delivering`, print those notes for every error.
+
+**Fix.** `run` asks which of its jobs remain. It names the removed ones, and gives its commands for the others alone.
+
+**Left.** It still stops, so the other members have to be fetched with the command that it prints.
+
+**Test.** `tests/cli/test_control.py`, `test_a_watch_and_a_run_tell_the_truth_about_a_removed_member`.

@@ -1,10 +1,9 @@
 # `--success-file` does not find a log in `/dev/shm`
 
-**Open.** `tests/known_issues/cases/success-file-in-dev-shm-is-missed/` shows it.
+**Found by** a model that tried to break the fixes. It was made by the fix of absolute success files.
 
-Kind: crash
-Rank: 3
-Area: Ends
-Avoid: Write the log elsewhere.
-Made by: the fix of absolute success files
-Found by: a model that tried to break the fixes
+**Cause.** Files outside counted only below `TOWLINE_WRITABLE`.
+
+**Fix.** A file in `/dev/shm` that one of the job's ranks has made counts too.
+
+**Test.** `tests/cli/test_success_files.py`, `test_a_file_that_the_job_has_made_in_memory_counts`.

@@ -14,6 +14,6 @@ is adopted by the first server to start. One of three coordinators does the same
 | Bind the mark to the host or the inode | A backup or a move would be refused. |
 | The name as the content of a TOML file | This was built first. `test_silent_damage_to_a_whole_disk_is_repaired` then failed, since one flipped bit kept the server from starting. A checksum would have ruled out an edit by hand. |
 
-**Cost.** Taking a server out of the middle of a list now needs a `mv` for each later one. The refusal gives the line.
+**Cost.** A server whose place in the list and address both change needs a `mv`. The refusal gives the line.
 
 **Tests.** `tests/store/test_folder_owners.py`.

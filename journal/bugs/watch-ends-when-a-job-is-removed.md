@@ -1,17 +1,9 @@
 # `status --watch` of several jobs exits 1 as soon as one that has completed is removed
 
-**Open.** `tests/known_issues/cases/watch-ends-when-a-job-is-removed/` shows it.
+**Found by** the tester of the command line and the Python API. The user watches an array, and fetches and removes the members that have completed. "towline: you have no job 1", exit 1.
 
-Kind: crash
-Rank: 3
-Area: Clients
-Promise: `towline status --help`, "Keep it up to date until the jobs have ended."
-Trigger: The user watches an array, and fetches and removes the members that have completed.
-Expected: The watch goes on with the others, as `wait` and `status --watch --json` do.
-Got: "towline: you have no job 1", exit 1.
-Cause: cli/inspect.py:50 asks for all the jobs again without `missing_ok`. Read; the effect was seen.
-Repeats: 3 of 3
-Control: With no removal it exits 0.
-Known: no
-Fix: Use `client.watch`, or keep the last status of a job that has ended.
-Found by: the tester of the command line and the Python API
+**Cause.** cli/inspect.py:50 asks for all the jobs again without `missing_ok`.
+
+**Fix.** The watch asks only for the jobs that have not ended, in the way that `wait` does.
+
+**Test.** `tests/cli/test_control.py`, `test_a_watch_and_a_run_tell_the_truth_about_a_removed_member`.

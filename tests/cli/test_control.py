@@ -6,6 +6,8 @@ import pytest
 
 from tests.support.command import TOWLINE
 from tests.support.lab import wait_until
+from towline.cli.custody import Custody
+from towline.cli.inspect import _show_jobs
 from towline.client import Client
 from towline.client.output import changes
 from towline.protocol import api
@@ -101,3 +103,28 @@ def test_reruns_keep_to_the_limits_of_their_own_arrays(towline):
         again = client.rerun(["2", "3", "5", "6"])
         wait_until(lambda: [job.state for job in client.jobs(again[:2])] == ["running"] * 2)
         assert [job.reason for job in client.jobs(again[2:])] == ["its array runs 1 at a time"] * 2
+
+
+def test_a_job_that_was_removed_before_the_wait_counts_as_it_ended(towline):
+    towline("submit", "-n", 1, "--name", "gyre", "--array", "0-1", "--", "sh", "-c", "exit {member}")
+    with Client(towline.home) as client:
+        assert [job.id for job in client.wait("gyre:0-1")] == [job.id for job in client.jobs("1-2")] == ["1", "2"]
+        assert len(client.wait(client.rerun("1-2"))) == 2
+    towline("remove", "1-4")
+    towline("wait", "1", "gyre:0")
+    assert "job 4 failed" in towline("wait", "gyre:0-1", status=1).stderr
+    for word in ("5", "gyre:2"):
+        assert f"you have no job {word}" in towline("wait", word, status=1).stderr
+
+
+def test_a_watch_and_a_run_tell_the_truth_about_a_removed_member(towline, capsys):
+    towline("submit", "-n", 1, "--array", "1-2", "--", "true")
+    with Client(towline.home) as client:
+        first, second = client.wait("1-2")
+        client.remove("1")
+        second.state = "running"
+        _show_jobs(client, [first, second], named=True, watch=True, every_row=True)
+        assert "running" not in capsys.readouterr().out
+        with pytest.raises(Refusal), Custody(client.home, None).delivering(["1", "2"], output_was_shown=True):
+            client.status("1")
+    assert "job 1 has been removed" in (said := capsys.readouterr().err) and "fetch 2 DIR" in said

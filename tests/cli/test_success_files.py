@@ -1,5 +1,7 @@
 """Which file `--success-file` means."""
 
+import uuid
+
 import pytest
 
 
@@ -24,3 +26,8 @@ def test_the_trace_of_a_submitted_batch_script_shows_no_success(towline, words, 
     (towline.cwd / "job.slurm").write_text("\n".join(lines) + "\n")
     said = towline("run", "--success-text", "NORMAL END", "job.slurm", status=status).stderr
     assert ("only in a shell's trace" in said) == bool(status)
+
+
+def test_a_file_that_the_job_has_made_in_memory_counts(towline):
+    log = f"/dev/shm/{uuid.uuid4()}.log"
+    towline("run", "-n", 1, "--success-text", "FINE", "--success-file", log, "--", "sh", "-c", f"echo FINE > {log}")

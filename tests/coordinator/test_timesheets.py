@@ -1,5 +1,7 @@
 """What a job's status says of its time and its last output, through faults whose cost the test knows."""
 
+import contextlib
+
 import pytest
 from msgspec.structs import replace
 
@@ -170,3 +172,20 @@ def test_a_new_leader_does_not_take_a_site_that_is_cut_off_for_empty():
     scene.find_leader(None).host.crash()
     scene.wait(40)
     assert [site.name for site in scene.ask(api.GetSites()) if not site.is_storage_known] == ["d"]
+
+
+def test_a_new_leader_knows_that_a_job_is_cut_off_and_what_it_last_printed():
+    scene = Scene(sites="abcd", compute="d", replicas=3, timing=PATIENT)
+    job = running(scene)
+    report(scene, job, orders.LastPrinted, line=PrintedLine(scene.record(job).incarnation.started_at, "step 12"))
+    scene.faults.strike("site_cut_off", "d", 100)
+    scene.until(lambda: scene.status(job).state == "paused")
+    scene.wait(5)
+    scene.find_leader(None).host.crash()
+    shown = set()
+    for _ in range(30):
+        with contextlib.suppress(Refusal):  # at first the leader waits for that site
+            status = scene.status(job)
+            shown.add((status.state, status.last_output and status.last_output.text))
+        scene.wait(1)
+    assert shown == {("paused", "step 12")}

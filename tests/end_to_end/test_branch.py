@@ -58,6 +58,8 @@ def test_members_go_on_with_their_own_files_beside_their_parent_and_after_it(lab
     assert lab.towline(*words, "--key", "k", cwd=params.parent).stdout.split() == members
     assert "--input-from" in lab.towline(*words, cwd=params.parent, check=False).stderr
     client.remove(parent)
+    for word in (parent, "gyre", "last"):
+        assert lab.towline("branch", word, *words[2:], "--key", "k", cwd=params.parent).stdout.split() == members
     assert printed(client, *client.rerun(members[1])) == "0 2 tool2\n"
 
 

@@ -167,7 +167,7 @@ def test_the_proxy_follows_no_link_of_a_jobs_into_a_hidden_place(shared):
 
 
 def test_a_hidden_setting_of_the_account_does_not_pass_for_absent(shared):
-    names = [".modelrc", ".local/share/model/table", ".netrc", ".bashrc"]
+    names = [".modelrc", ".local/share/model/table", ".netrc", ".bashrc", ".history"]
     for path in (shared.account / name for name in names):
         path.parent.mkdir(parents=True, exist_ok=True)
         path.write_text("# tuned\n")
@@ -176,7 +176,7 @@ def test_a_hidden_setting_of_the_account_does_not_pass_for_absent(shared):
     scripts = (f"[ -f {shared.account}/{name} -a -r {shared.account}/{name} ] || echo absent" for name in names)
     results = [ann.result(*ann.submit(script, "--software", "site")) for script in scripts]
     assert ["is hidden from jobs" in result for result in results[:2]] == [True, True], results
-    assert results[2:] == ["absent\n"] * 2
+    assert results[2:] == ["absent\n"] * 3
 
 
 def test_another_home_of_the_deployment_is_closed_wherever_it_lies(shared):

@@ -6,13 +6,14 @@ import shutil
 
 import boto3
 import pytest
+from msgspec.structs import replace
 
 from tests.store.steps import assert_readable, write
 from tests.store.test_s3 import endpoint  # noqa: F401
 from tests.support.stores import Stores
 from towline.host import folder_owner
 from towline.protocol.base import Refusal
-from towline.store.server.daemon import OWNER_MARK, open_store
+from towline.store.server.daemon import open_store
 
 
 @pytest.mark.parametrize("seed", range(5))
@@ -21,6 +22,7 @@ async def test_a_folder_opens_only_for_the_first_server_that_had_it(tmp_path, se
     for _ in range(20):
         config = chance.choice(stores.home.deployment.sites["a"].stores)
         name = f"store-{chance.choice('ab')}-{chance.randrange(2)}"
+        config.address = f"{name}:7000"
         if owners.setdefault(config.path, name) == name:
             await open_store(stores.home, config, name, suspect=False).close()
             continue
@@ -49,9 +51,7 @@ async def test_a_renumbered_server_keeps_its_objects_and_its_backup_opens(endpoi
     listed.remove(disk)
     bucket.path = str(shutil.move(stores.path("a", 0), tmp_path / "restored"))
     with pytest.raises(Refusal, match="mv store-a-1 store-a-0"):
-        open_store(stores.home, bucket, "store-a-0", suspect=False)
-    mark = stores.path("a", 0) / OWNER_MARK
-    (mark / "store-a-1").rename(mark / "store-a-0")
+        open_store(stores.home, replace(bucket, address=disk.address), "store-a-0", suspect=False)
     async with stores:
         assert await stores.admin().is_whole(root, "a")
         await assert_readable(stores.client("a"), chunks)

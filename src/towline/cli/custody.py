@@ -11,9 +11,10 @@ import sys
 from collections.abc import Iterator, Sequence
 
 from towline.cli.common import as_ranges, note
+from towline.client import Client
 from towline.host.home import Home
 from towline.host.supervisor import keep_marker
-from towline.protocol.base import JobId
+from towline.protocol.base import JobId, Refusal
 
 # A line on its stdin dismisses it. A queue's SIGTERM goes to every process, and its SIGKILL may follow.
 _STAND_IN = 'trap "" TERM; read -r _ || { "$@"; printf "towline: %s\\n" "$0" >&2; }'
@@ -40,9 +41,10 @@ class Custody:
         try:
             with self._stand_in(ids):
                 yield
-        except BaseException:
-            note(f"the job is kept, and may not have ended. To end it: {self._command} cancel {as_ranges(ids)}")
-            note(self._how_to_fetch(ids))
+        except BaseException as error:
+            if kept := self._still_kept(ids, error):
+                note(f"the job is kept, and may not have ended. To end it: {self._command} cancel {as_ranges(kept)}")
+                note(self._how_to_fetch(kept))
             raise
 
     @contextlib.contextmanager
@@ -50,14 +52,25 @@ class Custody:
         """The block writes the results."""
         try:
             yield
-        except BaseException:
-            note(self._how_to_fetch(ids))
+        except BaseException as error:
+            if kept := self._still_kept(ids, error):
+                note(self._how_to_fetch(kept))
             raise
         if output_was_shown:
             self._let_go()
         else:
             job = ids[0] if len(ids) == 1 else f"ID, for each of {as_ranges(ids)}"
             note(f"the program's output was not all shown, but it is kept: {self._command} logs {job}")
+
+    def _still_kept(self, ids: Sequence[JobId], error: BaseException) -> Sequence[JobId]:
+        """It tells of the others."""
+        if not (isinstance(error, Refusal) and error.code == "unknown_job"):
+            return ids
+        with Client(self._home.path) as client:
+            kept = [job.id for job in client.jobs(ids, missing_ok=True)]
+        if removed := set(ids).difference(kept):
+            note(f"job {as_ranges(removed)} has been removed, with any results that had not come back")
+        return kept
 
     def _let_go(self) -> None:
         if self._lifeline is not None:

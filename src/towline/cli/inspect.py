@@ -47,7 +47,13 @@ def _show_jobs(client: Client, jobs: list[JobStatus], named: bool, watch: bool, 
         while any(job.state not in ENDED for job in jobs):
             time.sleep(_REFRESH_S)
             with contextlib.suppress(ConnectionError):
-                jobs = client.jobs([job.id for job in jobs if named])
+                if named:  # a job that has ended may be removed meanwhile
+                    now = {
+                        job.id: job for job in next(client.watch([job.id for job in jobs if job.state not in ENDED]))
+                    }
+                    jobs = [now.get(job.id, job) for job in jobs]
+                else:
+                    jobs = client.jobs()
             live.update(draw(), refresh=True)
     if not live.console.is_terminal:
         click.echo()  # off a terminal, Live does not end its last line

@@ -30,6 +30,8 @@ from towline.store.tree import Progress
 from towline.store.tree_in import TreeUploader, hash_files
 from towline.store.tree_put import read_destination, read_put
 
+_SUFFIX = "-branch"
+
 
 @dataclass
 class _Member:
@@ -41,6 +43,19 @@ class _Member:
     def has_content(self) -> bool:
         """An empty file can only be a flag."""
         return any(each.stat().st_size if isinstance(each, Path) else each for each in self.files.values())
+
+
+async def find_parent(session: Session, word: str, key: str | None) -> JobStatus:
+    """For a repeat under a key, the parent may have been removed, and `last` or its name may now mean a branch."""
+    made = await session.leader.call(api.GetJobs(key=key), list[JobStatus]) if key else []
+    if not (made and (parent := made[0].branched_from)):
+        return await session.job(word)
+    named = await session.leader.call(api.GetJobs(ids=[word], missing_ok=True), list[JobStatus])
+    if (named[0].id if named else word if word.isdecimal() else parent) not in (parent, *(job.id for job in made)):
+        return await session.job(word)
+    found = await session.leader.call(api.GetJobs(ids=[parent], missing_ok=True), list[JobStatus])
+    name = made[0].name.removesuffix(_SUFFIX)
+    return found[0] if found else replace(made[0], id=parent, name=name, state="cancelled", deliveries=[])
 
 
 class BranchRequest:
@@ -56,7 +71,7 @@ class BranchRequest:
             once=secrets.token_hex(16),
             parent=parent.id,
             members=[member.asked for member in self._members],
-            name=described.name or f"{parent.name[:190]}-branch",
+            name=described.name or parent.name[:190] + _SUFFIX,
             members_at_once=parse_array(described.array)[1] if described.array else None,
         )
 

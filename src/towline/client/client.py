@@ -142,18 +142,18 @@ class Client:
         `after` limits those to the jobs submitted after that one, and `unended` to those that have not ended.
         With `missing_ok`, an id that names no job is passed over.
         """
-        if named := listed(ids):
+        if named := self.ids(ids):
             return self._call(api.GetJobs(ids=named, missing_ok=missing_ok), list[JobStatus])
         return self._run(all_jobs(self._session, int(after), unended=unended))
 
     def watch(self, ids: Sequence[JobId]) -> Iterator[list[JobStatus]]:
         """Yields the jobs now and after each change, until all have ended."""
-        named = listed(ids)
+        named = self.ids(ids)
         return self._iterate(output.changes(self._session, named, removed_ok=True)) if named else iter([[]])
 
     def wait(self, ids: Sequence[JobId], timeout_s: float | None = None) -> list[JobStatus]:
         """Returns once all the jobs have ended, successfully or not, or raises TimeoutError."""
-        named = listed(ids)
+        named = self.ids(ids)
 
         async def until_ended() -> list[JobStatus]:
             # The time counts from the first answer, so that a time-out of zero asks "have they ended yet?".
@@ -173,7 +173,7 @@ class Client:
 
     def follow(self, ids: Sequence[JobId]) -> Iterator[Line | Restart]:
         """All output from the start, then as it comes, until the jobs have ended. A restart repeats no line."""
-        return self._iterate(output.follow(self._session, listed(ids)))
+        return self._iterate(output.follow(self._session, self.ids(ids)))
 
     def fetch(
         self,
@@ -321,7 +321,7 @@ class Client:
         into that folder of the job. If a job does not get them, Refusal is raised once all the others have.
         """
         paths = list(map(Path, [files] if isinstance(files, Path | str) else files))
-        jobs = {job.id: job for job in self._run(find_jobs(self._session, listed(ids))).values()}
+        jobs = {job.id: job for job in self._run(find_jobs(self._session, self.ids(ids))).values()}
         return self._run(putting.put(self._session, list(jobs.values()), paths, to, progress, on_trouble))
 
     def missed_inputs(
@@ -406,7 +406,7 @@ class Client:
         memory_per_rank_bytes: int | None = None,
     ) -> list[JobId]:
         """Submits ended jobs again, with the inputs that they had, and with any limits that are given here."""
-        if not (named := self._run(find_ids(self._session, listed(ids)))):
+        if not (named := self._run(find_ids(self._session, self.ids(ids)))):
             return []
         request = api.Rerun(key=_once(), ids=named, from_checkpoint=from_checkpoint)
         request.max_time_s, request.memory_per_rank_bytes = max_time_s, memory_per_rank_bytes
@@ -430,9 +430,10 @@ class Client:
         fields: dict[str, Any] = {"array": array, "parameters": parameters, "templates": templates, "deliver": deliver}
         described = Job(command="true", batch=True, name=name or "", key=key, **fields)
         entries = list(map(str, [files] if isinstance(files, Path | str) else files))
-        from towline.client.branching import BranchRequest
+        from towline.client.branching import BranchRequest, find_parent
 
-        request = BranchRequest(self._session, parent := self.status(job), described, entries)
+        parent = self._run(find_parent(self._session, str(job), described.key))
+        request = BranchRequest(self._session, parent, described, entries)
         if not parent.checkpoint and parent.state not in ENDED:
             self.checkpoint([parent.id], lambda job: on_note(f"job {job.id} is {job.state}: {job.reason}"))
         try:
@@ -503,7 +504,7 @@ class Client:
         self.close()
 
     def _batches(self, names: Sequence[str]) -> list[list[JobId]]:
-        ids = self._run(find_ids(self._session, listed(names)))
+        ids = self._run(find_ids(self._session, self.ids(names)))
         return [list(batch) for batch in batches(ids, api.MAX_JOBS_PER_REQUEST)]
 
     def _call(self, request: Message, reply: type[T]) -> T:

@@ -84,10 +84,10 @@ async def changes(
 ) -> AsyncGenerator[list[JobStatus], None]:
     """Yields the jobs' statuses at once and after each change, until all have ended. Outages are waited out.
 
-    With `removed_ok`, a job that is removed meanwhile is given as it ended, with no files. `seen`: earlier statuses.
+    With `removed_ok`, a job that has been removed is given as it ended, with no files. `seen`: earlier statuses.
     """
     jobs, forgotten, in_outage = {job.id: job for job in seen}, list[JobId](), False
-    news = await session.leader.call(AwaitChange(ids=list(ids), removed_ok=bool(seen)), Changes)
+    news = await session.leader.call(AwaitChange(ids=list(ids), removed_ok=removed_ok or bool(seen)), Changes)
     while True:
         jobs.update((job.id, job) for job in news.jobs)
         for name, end in news.removed.items():
@@ -98,9 +98,15 @@ async def changes(
                     "saving": False,
                     "cause": None,
                 }
-                jobs[name] = msgspec.structs.replace(jobs[name], **msgspec.structs.asdict(end), **files, **facts)
+                known = {
+                    field: value for field, value in msgspec.structs.asdict(end).items() if value not in ("", None)
+                }
+                blank = JobStatus(id=name, state=end.state, reason=None, ranks=0, incarnations=[], checkpoints=[])
+                jobs[name] = msgspec.structs.replace(jobs.get(name, blank), **known, **files, **facts)
             elif jobs.pop(name, None):
                 forgotten.append(name)
+            else:
+                raise Refusal(f"you have no job {name[:80]}", "unknown_job")
         yield list(jobs.values())
         if not (unfinished := [job.id for job in jobs.values() if job.state not in ENDED]):
             break

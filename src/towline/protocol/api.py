@@ -67,6 +67,7 @@ class GetJobs(Message):
     after: int | None = None  # with no ids: only a page of the jobs above this number, in order; the last is empty
     unended: bool = False  # with `after`: only those that have not ended
     groups: list[str] | None = None  # with `after`: only the caller's own that have one of these names or array ids
+    key: str = ""  # in the place of `ids`: the jobs that the caller has submitted under this key
 
 
 class AwaitChange(Message):
@@ -75,13 +76,15 @@ class AwaitChange(Message):
     ids: list[JobId]
     since: str = ""  # the cursor of an earlier reply; empty for an answer at once
     wait_s: float = 10.0
-    removed_ok: bool = False  # `ids` are ids that the caller has seen, and one that is gone is no reason to refuse
+    removed_ok: bool = False  # a job that is gone is no reason to refuse, if its end is known or it is named by its id
 
 
 class Removed(Record, omit_defaults=True):
     """How a job had ended, as in `JobStatus`. With no `state`, that is no longer known."""
 
     user: str = ""
+    name: str = ""
+    member: int | None = None
     state: JobState | None = None
     exit_status: int | None = None
     failed_saves: int = 0

@@ -15,22 +15,30 @@ from towline.coordinator.state.machine.events import Branched
 from towline.coordinator.state.records import BranchPoint, Checkpoint, Job
 from towline.coordinator.state.tied_events import puts_tied_to
 from towline.protocol import api
-from towline.protocol.base import Refusal
+from towline.protocol.base import JobId, Refusal
 from towline.protocol.jobs import WRITABLE_VARIABLE, Branching, JobSpec
 from towline.protocol.user_events import UserEvent
 
 
-def specs_for(context: Context, parent: Job, request: api.Branch, submission: str) -> list[JobSpec]:
-    own = context.tables.specs[parent.id]
+def removed_parent(context: Context, made: Sequence[JobId], parent: JobId) -> JobSpec | None:
+    """What those branches have of their parent's spec, if that job has been removed."""
+    tables = context.tables
+    spec = next((tables.specs[each] for each in made if each in tables.jobs), None)
+    if parent in tables.jobs or not (spec and spec.branchings and spec.branchings[-1].parent == parent):
+        return None
+    return replace(spec, branchings=spec.branchings[:-1], deliveries=[])
+
+
+def specs_for(context: Context, parent: JobId, own: JobSpec, request: api.Branch, submission: str) -> list[JobSpec]:
     if own.env.get(WRITABLE_VARIABLE):
         raise Refusal(
-            f"job {parent.id} writes in place below {WRITABLE_VARIABLE}, where its branches would overwrite its files."
+            f"job {parent} writes in place below {WRITABLE_VARIABLE}, where its branches would overwrite its files."
             " Submit the spin-up with --writes instead"
         )
     common = replace(own, name=request.name, members_at_once=request.members_at_once)
     common.queue = own.queue and replace(own.queue, alias="", array_id="")
     common.sites = [site for site in own.sites if site in context.deployment.sites] or own.sites
-    specs, users = [], {(each.site, each.directory): f"job {parent.id}" for each in own.deliveries}
+    specs, users = [], {(each.site, each.directory): f"job {parent}" for each in own.deliveries}
     for index, member in enumerate(request.members):
         for site, directory in {(each.site, each.directory) for each in member.deliveries}:
             if other := users.get((site, directory)):
@@ -39,7 +47,7 @@ def specs_for(context: Context, parent: Job, request: api.Branch, submission: st
                     " directory of its own, with {member}"
                 )
             users[site, directory] = f"member {member.number}"
-        line = [*own.branchings, Branching(parent=parent.id, name=f"{submission} {index}", files=member.files)]
+        line = [*own.branchings, Branching(parent=parent, name=f"{submission} {index}", files=member.files)]
         specs.append(replace(common, member=member.number, deliveries=member.deliveries, branchings=line))
     return specs
 

@@ -21,7 +21,7 @@ from towline.coordinator.state.catalog import Label, Numbers, number_of
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.instructions import Batch
 from towline.coordinator.state.records import Job
-from towline.coordinator.state.removals import end_of
+from towline.coordinator.state.removals import end_of, newest_removed
 from towline.coordinator.state.sizes import SIZES
 from towline.coordinator.state.turns import Turns, map_in_turns
 from towline.coordinator.state.views import Views
@@ -199,12 +199,24 @@ class CommittedStatuses:
 
     def changes(self, who: Identity, request: api.AwaitChange) -> Turns[api.Changes]:
         visible, cursor = self.visible_to(who), f"{self._context.term}:{self._postings}"
-        ids = [name for name in request.ids if not request.removed_ok or number_of(name) in visible]
+        words = self._with_removed(who, request.ids) if request.removed_ok else request.ids
+
+        def is_gone(word: str) -> bool:
+            return request.removed_ok and word.isdecimal() and number_of(word) not in visible
+
+        ids = [word for word in words if not is_gone(word)]
         names = self.changed_since(self.find(who, ids) if ids or not request.ids else [], request.since)
         may_go = request.removed_ok or not request.ids or not names
         jobs = yield from (self.statuses(names) if may_go else self.statuses_of_all(who, names))
-        gone = [name for name in request.ids if request.removed_ok and number_of(name) not in visible]
+        gone = filter(is_gone, words)
         return api.Changes(cursor=cursor, jobs=jobs, removed={name: self._end_of(who, name) for name in gone})
+
+    def _with_removed(self, who: Identity, words: list[str]) -> list[str]:
+        """Puts ids in the place of names, also where the job of that name has been removed."""
+        names = {word for word in words if not self._is_id(word) and word != "last"}
+        ids = self._catalog.newest_by_name(who.name, list(names)) if names else {}
+        ids |= newest_removed(self._context.tables, who.name, names - ids.keys())
+        return [ids.get(word, word) if word in names else word for word in words]
 
     def _end_of(self, who: Identity, name: JobId) -> api.Removed:
         end = end_of(self._context.tables, name) if self._is_id(name) else api.Removed()

@@ -131,6 +131,10 @@ class Incarnations:
             return None
         if active.silent_site:
             return stops.SiteSilent(active.silent_site)
+        if job.is_live and job.timesheet and job.timesheet.standstill == "outage":  # which an earlier leader has seen
+            presences = self._agents.sites
+            if unheard := [site for site in active.sites if site in presences and not presences[site].greeted]:
+                return stops.SiteSilent(unheard[0])
         return stops.PilotMissing(active.missing_pilot) if active.missing_pilot else active.stall
 
     def unheard_site(self, job: Job) -> str | None:

@@ -3,13 +3,12 @@
 They are stored in pages of neighbouring ids, so that the removal of a large array writes few records.
 """
 
-from collections.abc import Iterable
-
 from towline.coordinator.state.job_states import Ended
 from towline.coordinator.state.records import Job
 from towline.coordinator.state.tables import Tables
 from towline.protocol.api import Removed
 from towline.protocol.base import JobId
+from towline.protocol.job_names import name_of
 
 MAX_REMOVED = 100_000
 _PAGE_JOBS = 128
@@ -19,14 +18,18 @@ def _page_of(name: JobId) -> str:
     return str(int(name) // _PAGE_JOBS)
 
 
-def note_removals(tables: Tables, jobs: Iterable[Job]) -> None:
+def note_removal(tables: Tables, job: Job) -> None:
+    """To be called while its spec is still there."""
+    pages, spec = tables.removed, tables.specs[job.id]
+    page = pages.pop(key := _page_of(job.id), {})  # it becomes the newest
+    assert isinstance(job.state, Ended)
+    page[job.id] = end = Removed(user=job.user, name=spec.name, member=spec.member, state=job.outcome)
+    end.exit_status, end.failed_saves, end.work_lost = job.state.exit_status, job.failed_saves, job.work_lost
+    pages.put(key, page)
+
+
+def forget_old_removals(tables: Tables) -> None:
     pages = tables.removed
-    for job in jobs:
-        page = pages.pop(key := _page_of(job.id), {})  # it becomes the newest
-        assert isinstance(job.state, Ended)
-        page[job.id] = end = Removed(user=job.user, state=job.outcome, exit_status=job.state.exit_status)
-        end.failed_saves, end.work_lost = job.failed_saves, job.work_lost
-        pages.put(key, page)
     surplus = sum(map(len, pages.values())) - MAX_REMOVED
     while surplus > 0:
         surplus -= len(pages[oldest := next(iter(pages))])
@@ -36,3 +39,12 @@ def note_removals(tables: Tables, jobs: Iterable[Job]) -> None:
 def end_of(tables: Tables, name: JobId) -> Removed:
     """`name` is an id that has been given."""
     return tables.removed.get(_page_of(name), {}).get(name, Removed())
+
+
+def newest_removed(tables: Tables, user: str, names: set[str]) -> dict[str, JobId]:
+    """For those of the names that a removed job of that user had."""
+    ends = ((id, end) for page in (tables.removed.values() if names else ()) for id, end in page.items())
+    found = (
+        (int(id), name) for id, end in ends if end.user == user and (name := name_of(end.name, end.member)) in names
+    )
+    return {name: str(id) for id, name in sorted(found)}

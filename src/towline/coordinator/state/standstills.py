@@ -1,7 +1,7 @@
 """Tells each job's timesheet and story what holds the job up, where only the leader's own knowledge shows that.
 
 It also has the line that each live job has last printed. That changes too often to be stored, or to wake those who
-wait for the job, and the agents repeat it to a new leader. It is stored once the ranks have stopped.
+wait for the job, and the agents repeat it to a new leader. It is stored once the ranks stop or stand still.
 """
 
 from towline.coordinator.state.agents import Agents
@@ -40,6 +40,8 @@ class Standstills:
             active = self._incarnations.active[job.id]
             if (event := self._of_ranks(active)).by != standstill and (event.by or self._has_heard_all(active)):
                 context.apply(job, event)
+                if event.by and (line := self._lines.get(job.id)):
+                    context.apply(job, events.LineKept(line))
             return
         if line := self._lines.pop(job.id, None):
             context.apply(job, events.LineKept(line))

@@ -14,7 +14,7 @@ from towline.coordinator.state.dependencies import check_needs
 from towline.coordinator.state.lifecycle import Lifecycle
 from towline.coordinator.state.machine import events
 from towline.coordinator.state.records import Job
-from towline.coordinator.state.removals import note_removals
+from towline.coordinator.state.removals import forget_old_removals, note_removal
 from towline.coordinator.state.replication import Replication
 from towline.coordinator.state.retention import Retention, submission_name
 from towline.coordinator.state.story import read_story
@@ -87,8 +87,9 @@ class UserRequests:
                 return _jobs_or_later(self._branch(who, request))
             case api.Steer():
                 return self._steer(who, request)
-            case api.GetJobs() if request.missing_ok or request.as_names:
-                found = self.committed_statuses.find_any(who, request.ids, as_names=request.as_names)
+            case api.GetJobs() if request.missing_ok or request.as_names or request.key:
+                words = (self.submissions.known(who.name, request.key) or []) if request.key else request.ids
+                found = self.committed_statuses.find_any(who, words, as_names=request.as_names)
                 return take_turn(self.committed_statuses.statuses(found))
             case api.GetJobs(ids=[], after=int()):
                 return take_turn(self.committed_statuses.page(who, request))
@@ -241,9 +242,14 @@ class UserRequests:
         check_branch(request, context.deployment)
         if (known := submissions.known(who.name, key)) and submissions.repeats.knows(who.name, request.once):
             return known
+        name = submission_name(who.name, key)
+        if known and (removed := branches.removed_parent(context, known, request.parent)):
+            return submissions.submit(
+                who.name, key, branches.specs_for(context, request.parent, removed, request, name), once=request.once
+            )
         if (parent := self._find_one(who, request.parent)).user != who.name:
             raise Refusal(f"only {parent.user} can branch job {parent.id}, whose processes are theirs", "denied")
-        specs = branches.specs_for(context, parent, request, submission_name(who.name, key))
+        specs = branches.specs_for(context, parent.id, context.tables.specs[parent.id], request, name)
         if known:
             return submissions.submit(who.name, key, specs, once=request.once)
         if not request.root:
@@ -289,11 +295,12 @@ class UserRequests:
                 raise Refusal(f"the ranks of job {job.id} are still being stopped; try again shortly", "busy")
         for job in jobs:
             self.context.apply(job, events.TerminationOver(BeingRemoved()))
+            note_removal(tables, job)
             self.lifecycle.dependencies.advance(job)
             self.submissions.remove(job)
             self.lifecycle.dependencies.note_removal(job.id)
         self.submissions.forget_keys(jobs)
-        note_removals(tables, jobs)
+        forget_old_removals(tables)
 
     def _begin_upload(self, who: Identity, request: api.BeginUpload) -> api.UploadPlan:
         check_key(request.key)

@@ -254,8 +254,8 @@ class Workspace:
         if real := self.real_path(os.fsencode(plain)):
             return await self._glob_on_node(glob.escape(str(real)) + pattern[len(plain) :])
         copies = await self._glob_on_node(glob.escape(f"{self.roots['job']}/{os.fsdecode(COPY)}") + pattern)
-        outside = map(os.path.realpath, glob.glob(pattern, recursive=True))
-        return copies + [each for each in outside if self._outside.is_named(os.fsencode(each))]
+        outside = map(os.path.realpath, glob.glob(os.fsencode(pattern), recursive=True))
+        return copies + [os.fsdecode(each) for each in outside if self._outside.is_named(each) or self.has_made(each)]
 
     async def _glob_on_node(self, pattern: str) -> list[str]:
         replica, (above, last) = self._replica, os.path.split(pattern)

@@ -11,7 +11,7 @@ from towline.pilot.software.left_behind import Hidden, LeftBehind, is_of_the_mac
 from towline.protocol.looks import Use
 from towline.protocol.software import CACHES_FOLDER, KEYS_PATH, LOGIN_FILE, SECRET_PATH
 
-_TOOLS_SETTING = re.compile(r"\.(gitconfig|config/git(/.*)?|(X|ICE)authority|conda/environments\.txt)")
+_TOOLS_SETTING = re.compile(r"\.(gitconfig|history|cshdirs|config/git(/.*)?|(X|ICE)authority|conda/environments\.txt)")
 
 
 class HiddenPlaces:

@@ -44,7 +44,7 @@ def _claim(path: Path, config: StoreConfig, name: str) -> str | None:
         )
     url, note = (config.s3_url or "").rstrip("/"), path / _OLD_BUCKET_FILE
     used = note.read_text() if note.exists() else url
-    if (prefix := claim_folder(path / OWNER_MARK, name, used and f"{used}/{name}")) is not None:
+    if (prefix := claim_folder(path / OWNER_MARK, name, used and f"{used}/{name}", config.address)) is not None:
         with contextlib.suppress(OSError):
             note.unlink()
         note, used = path / OWNER_MARK / name, prefix.rpartition("/")[0]
