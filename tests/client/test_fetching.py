@@ -3,6 +3,7 @@
 import asyncio
 import os
 import random
+import re
 import subprocess
 import sys
 
@@ -265,7 +266,8 @@ async def test_nothing_is_written_through_a_link_of_the_users(tmp_path):
 
 
 @pytest.mark.parametrize("seed", range(5))
-async def test_one_random_directory_after_another_is_fetched_into_the_same_place(tmp_path, seed):
+@pytest.mark.parametrize("is_chain", [False, True])
+async def test_one_random_directory_after_another_is_fetched_into_the_same_place(tmp_path, seed, is_chain):
     rng, store, out = random.Random(seed), Store(), tmp_path / "out"
     for job in range(6):
         (source := tmp_path / f"in{job}").mkdir()
@@ -285,8 +287,16 @@ async def test_one_random_directory_after_another_is_fetched_into_the_same_place
             else:
                 path.symlink_to("nowhere")
         tree = await read_tree(store, await TreeUploader(store).put_directory(source))
-        tree.had = list(range(job))
-        assert await write_job(Fetch(), store, str(job), tree, tree, out) == []
+        tree.had, earlier = list(range(job)) * is_chain, set(contents(out).values())
+        while True:
+            try:
+                set_aside = await write_job(Fetch(), store, str(job), tree, tree, out)
+                break
+            except Refusal as refusal:  # an unrelated job's folder is in the way, and the remedy must work
+                found = re.fullmatch(r"cannot write the \w+ (.*): a directory is there. Move it away", str(refusal))
+                assert found and not is_chain
+                os.rename(found[1], out / f"away{rng.random()}")
+        assert set_aside == [] if is_chain else set(contents(out).values()) >= earlier
         assert contents(out).items() >= contents(source).items()
         assert not list(out.rglob(".towline-*"))
 

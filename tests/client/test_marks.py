@@ -8,10 +8,11 @@ from tests.client.played import files_in, played, shell
 from tests.client.test_fetching_again import killed_at
 from towline.batch.request import Request
 from towline.client.fetching.destination import Fetch, Part, write_job
+from towline.client.fetching.following import Chain
 from towline.client.fetching.receipts import received_by, received_throughout, write_receipts
 from towline.client.needs import Needs
-from towline.protocol.jobs import JobSpec, JobStatus, Program
-from towline.protocol.queue_job import QueueJob
+from towline.protocol.jobs import JobSpec, JobStatus, Program, Stored
+from towline.protocol.queue_job import QueueJob, Received
 from towline.store.tree_patterns import Patterns
 
 
@@ -87,14 +88,53 @@ async def test_a_new_job_has_no_mark_of_a_lost_one_and_a_rerun_may_be_here_as_it
     assert mark(job) == ""
 
 
-async def test_singleton_does_not_take_another_deployments_job_for_its_namesake(job):
-    await fetch(job, mirrors=True, deployment="trial/")
+def followed_by_singleton(job, namesakes, written=()):
     spec = JobSpec(programs=[Program(ranks=1, argv=["a"], executable="a")], inputs="", name="leg")
     spec.queue, spec.input_path = QueueJob(queue="slurm"), str(job.directory)
     request = Request("slurm")
     request.is_singleton = True
-    Needs([], [], {}, request).put_into(spec, {}, [status_of(job)], received(job))
-    assert spec.queue.follows == {"5": "any"}
+    Needs([], [], {}, request).put_into(spec, {}, namesakes, received(job), written)
+    return spec.queue.follows
+
+
+async def test_singleton_does_not_take_another_deployments_job_for_its_namesake(job):
+    await fetch(job, mirrors=True, deployment="trial/")
+    assert followed_by_singleton(job, [status_of(job)]) == {"5": "any"}
+
+
+async def test_singleton_follows_a_job_whose_removals_a_written_folder_lacks(job):
+    await fetch(job, mirrors=True)
+    inbox = Received(directory=b"/inbox", without_removals=[(5, 5)])
+    assert [list(followed_by_singleton(job, [status_of(job)], each)) for each in ([], [inbox])] == [[], ["5"]]
+
+
+@pytest.mark.parametrize(
+    ("state", "ended_at", "followed"), [("failed", 2, "6"), ("failed", 4, "56"), ("completed", 2, "56")]
+)
+async def test_singleton_passes_over_a_failed_trial_whose_place_another_has_taken(job, state, ended_at, followed):
+    later = status_of(job, "failed", 3.0, ended_at=5.0, snapshot=Stored(root="", sites=[]))
+    later.id = "6"
+    assert list(followed_by_singleton(job, [status_of(job, state, ended_at=ended_at), later])) == list(followed)
+
+
+@pytest.mark.parametrize("is_chain", [False, True])
+@pytest.mark.parametrize("seed", range(8))
+async def test_no_order_of_fetches_leaves_a_mark_above_an_older_result(top, seed, is_chain):
+    jobs = [await played(top, "", f"echo {id} > restart; touch -d @{id} restart", name=f"{id} 1.0 in") for id in "123"]
+    for job in random.Random(seed).choices(jobs, k=8):
+        job.inputs.had = list(range(1, jobs.index(job) + 1)) * is_chain
+        await fetch(job)
+        assert "whole" not in map(mark, jobs[int(files_in(job.directory)["restart"]) :])
+
+
+async def test_a_legs_lines_follow_only_those_of_its_own_run_in_the_output_folder(top):
+    for ids in ("123", "456"):
+        chain = Chain(is_copy=True)
+        await fetch(await played(top, "", "touch began", name=f"{ids[0]} 1.0 in"), top / "out", chain=chain)
+        for id in ids[1:]:
+            leg = await played(top, "", f"echo {id} >> table", appended="table", name=f"{id} 1.0 in")
+            await fetch(leg, top / "out", mirrors=True, chain=chain)
+    assert files_in(top / "out").items() >= {("table", "5 6"), ("table.yours", "2 3")}
 
 
 @pytest.mark.parametrize(("followed", "kept"), [("1 1.0 inputs", []), ("1 2.0 inputs", ["1\n"])])
@@ -133,3 +173,11 @@ async def test_a_branch_does_not_append_its_parents_lines_again(top, parents_row
     await fetch(parent)
     await fetch(branch, status=status_of(branch, branched_from="1"), on_conflict="append")
     assert files_in(top / "run") == {"log": "head spinup forecast"} | set_aside
+
+
+async def test_an_older_cache_takes_no_mark_away(top):
+    script = "mkdir __pycache__; echo {0} > __pycache__/a.pyc; touch -d @{0} __pycache__/a.pyc"
+    jobs = [await played(top, "", script.format(id), name=f"{id} 1.0 in") for id in "12"]
+    for job in reversed(jobs):
+        await fetch(job)
+    assert list(map(mark, jobs)) == ["whole", "whole"]

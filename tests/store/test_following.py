@@ -36,6 +36,60 @@ def test_each_job_of_a_random_graph_sees_what_one_directory_would_show_it():
         assert not queue.comparisons, seed
 
 
+def test_so_it_does_if_the_user_copies_back_rewrites_or_adds_to_a_file_of_unfetched_legs():
+    for seed in seeds(300):
+        queue, draw, rows = Queue(), random.Random(seed), ["first"]
+        for number in range(draw.randint(1, 4)):
+            rows.append(draw.choice(["row", f"row{number}"]))
+            queue.submit(("append", TABLE, rows[-1]), after=queue.jobs[-1:])
+        copied = draw.randint(0, len(rows))  # with none, the file is begun afresh
+        users = rows[:copied] + ["mine"] * (not copied or draw.random() < 0.5)
+        queue.directory.rewrite(TABLE, "\n".join(users))
+        if later := ["later"] * (draw.random() < 0.5):
+            queue.submit(("append", TABLE, "later"), submitter=queue.jobs[-1])
+        assert queue.submit(after=queue.jobs[-1:]).read(TABLE) == users + rows[copied:] * bool(copied) + later, seed
+
+
+def test_a_copy_stands_for_only_one_of_two_equal_rows(queue):
+    jobs = [queue.submit(("append", TABLE, "row")) for _ in range(2)]
+    queue.directory.rewrite(TABLE, "first\nrow")
+    assert queue.submit(after=jobs).read(TABLE) == ["first", "row", "row"]
+
+
+@pytest.mark.parametrize("changes", [["chmod"], ["chmod", "append"], ["chmod", "rewrite"]])
+def test_a_mode_that_the_user_has_set_since_stays(queue, changes):
+    one = queue.submit(*((how, "d/a", "job") for how in changes))
+    queue.directory["d/a"].mode = 0o600
+    last = queue.submit(after=[one])
+    assert (last.saw["d/a"].mode, last.saw["d/a"].data) == (0o600, queue.plain_of(one.result)["d/a"].data)
+
+
+def test_an_edit_that_the_writer_did_not_have_is_not_lost_in_silence(queue):
+    first = queue.submit()
+    queue.directory.apply([("rewrite", "d/a", "edited"), ("rewrite", "d/b", "first")])
+    touched, edited = (queue.submit(("rewrite", path, "job"), submitter=first) for path in ("d/b", "d/a"))
+    assert queue.submit(after=[touched]).read("d/b") == ["job"]
+    with pytest.raises(Refusal, match=r"job 3 has changed d/a.*your edit"):
+        queue.submit(after=[edited])
+
+
+def test_a_first_try_that_was_fetched_before_the_rerun_gives_way_to_it(queue):
+    start, first = queue.plain_of(queue.submit().inputs), queue.submit(bad := ("append", TABLE, "NaN"))
+    queue.bring_back(first, bad)
+    fetched, queue.directory = queue.directory, start
+    again = queue.submit(("append", TABLE, "good"), earlier_tries=[first.run.job])
+    queue.directory = fetched
+    assert queue.submit(after=[again]).read(TABLE) == ["first", "good"]
+
+
+@pytest.mark.parametrize(("apart", "taken"), [([], ["out.1", "out.2"]), ([1], ["out.2"])])
+def test_a_member_does_not_give_the_files_of_one_that_has_its_own_folder(queue, apart, taken):
+    two = queue.submit(("replace", "out.2", "2"), after=[queue.submit(("replace", "out.1", "1"))])
+    join = Join(queue.submit().inputs)
+    join.add("job 2", Output(Namespace(two.result), two.inputs), "out.*", "m", apart.__contains__)
+    assert [path[2:] for path in sorted(queue.plain_of(join.tree())) if path.startswith("m/")] == taken
+
+
 def test_so_does_each_job_that_another_has_submitted():
     for seed in seeds(400):
         queue, graph = Queue(), draw_graph(seed, 9, has_user=False)

@@ -10,6 +10,7 @@ import msgspec
 from blake3 import blake3
 
 from towline.batch.request import Request
+from towline.client.fetching.receipts import ids_in
 from towline.client.fetching.record import identity_of, load_record, written_by_runs
 from towline.client.names import NUMBERS
 from towline.client.placeholders import Values, fill
@@ -80,10 +81,11 @@ class Needs:
         jobs: dict[str, list[JobStatus]],
         own: Sequence[JobStatus] = (),
         received: Received | None = None,
+        written: Sequence[Received] = (),
     ) -> None:
         """`jobs` has those of each of `words`. `own` are the user's jobs of the `groups`.
 
-        With a dependency, `received` is what the input directory has had.
+        With a dependency, `received` is what the input directory has had, and `written` the folders of `--writes`.
         """
         if spec.queue:
             spec.queue.follows, groups = dependencies_of(
@@ -91,7 +93,7 @@ class Needs:
             )
             spec.queue.one_must_fail = [ids for ids in groups if not any(self.is_settled(id, "notok") for id in ids)]
             undecided = {id for ids in spec.queue.one_must_fail for id in ids}
-            namesakes = _namesakes(spec, own, received) if self.is_singleton and received else []
+            namesakes = _namesakes(spec, own, received, written) if self.is_singleton and received else []
             follows = dict.fromkeys(namesakes, _ANY) | spec.queue.follows
             spec.queue.follows = {
                 id: ending for id, ending in follows.items() if id in undecided or not self.is_settled(id, ending)
@@ -122,15 +124,26 @@ def _meant(word: str, named: list[JobStatus], own: Sequence[JobStatus]) -> list[
     return [each for each in own if each.array_id == word] or named
 
 
-def _namesakes(spec: JobSpec, own: Sequence[JobStatus], received: Received) -> list[JobId]:
+def _namesakes(spec: JobSpec, own: Sequence[JobStatus], received: Received, written: Sequence[Received]) -> list[JobId]:
     """Those that have yet to end, and each from this directory whose changes are not all there."""
     namesakes = [each for each in own if each.name == spec.name]
-    had = {str(id) for first, last in received.whole for id in range(first, last + 1)}
+    had = set(map(str, ids_in(received.whole)))
+    had -= {str(id) for each in written for id in ids_in(each.without_removals)}
     had.update(id for each in namesakes for id in each.rerun_of)  # their reruns stand for them
-    lacking = [each for each in namesakes if each.input_path == spec.input_path and each.id not in had]
+    from_here = [each for each in namesakes if each.input_path == spec.input_path]
+    last_at = max((each.submitted_at for each in from_here if each.snapshot), default=0.0)
+    lacking = [each for each in from_here if each.id not in had and not _is_abandoned(each, last_at)]
     last_fetched = _last_fetched_without_marks(lacking, received.directory)
     followed = {each.id for each in lacking if int(each.id) > last_fetched}
     return [each.id for each in namesakes if each.state not in ENDED or each.id in followed]
+
+
+def _is_abandoned(job: JobStatus, last_at: float) -> bool:
+    """Whether it had failed, with no checkpoint to go on from, before the last namesake with files was submitted.
+
+    That one has either followed it, and passes its changes on, or has taken its place.
+    """
+    return job.state in ENDED and job.state != "completed" and job.checkpoint is None and (job.ended_at or 0) < last_at
 
 
 def _last_fetched_without_marks(jobs: Sequence[JobStatus], directory: bytes) -> int:

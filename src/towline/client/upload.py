@@ -13,7 +13,12 @@ from pathlib import Path
 import msgspec
 
 from towline.client.datasets import Dataset, store_files, survey_dataset
-from towline.client.fetching.receipts import deployment_of, received_by, received_throughout, write_receipts
+from towline.client.fetching.receipts import (
+    deployment_of,
+    received_by,
+    received_throughout,
+    write_receipts,
+)
 from towline.client.known_digests import KnownDigests
 from towline.client.members import Member
 from towline.client.names import find_jobs, jobs_of_groups, read_words
@@ -178,7 +183,8 @@ class Submission:
             if not (needs := member.needs):
                 continue
             spec = member.spec
-            needs.put_into(spec, jobs, own, self._received_by(spec.input_path) if needs.has_dependency else None)
+            received = self._received_by(spec.input_path) if needs.has_dependency else None
+            needs.put_into(spec, jobs, own, received, [self._received_by(top) for top in member.writes if received])
             if spec.queue and spec.queue.follows:
                 tops = {spec.input_path, *member.writes, *(directory_of[id] for id in spec.queue.follows)}
                 spec.queue.received = [self._received_by(top) for top in sorted(tops) if top]

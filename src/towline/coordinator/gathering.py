@@ -6,6 +6,7 @@ are, share one tree. Each submission has only a few jobs in the line for a turn,
 
 import asyncio
 import contextlib
+import functools
 import os
 from collections import OrderedDict
 from dataclasses import dataclass, field
@@ -121,6 +122,11 @@ async def _text_of(store: StoreClient, order: GatherInputs) -> bytes:
     return b"\0".join(texts)
 
 
+def _is_member_apart(taken: dict[tuple[int, str], Source], source: Source, job: int) -> bool:
+    other = taken.get((job, source.pattern))
+    return bool(other and other.submission == source.submission and other.directory != source.directory)
+
+
 def _next_to_compare(merge: Comparing[None], last_were_equal: bool | None) -> tuple[File, File] | None:
     try:
         return next(merge) if last_were_equal is None else merge.send(last_were_equal)
@@ -229,11 +235,13 @@ class Gathering:
         if not (order.sources or order.absent):
             return own
         join = await asyncio.to_thread(Join, own, lacks_givers=bool(order.absent), followed=followed)
+        taken = {(int(each.job), each.pattern): each for each in order.sources}
         for start in range(0, len(order.sources), _OUTPUTS_AHEAD):
             sources = order.sources[start : start + _OUTPUTS_AHEAD]
             outputs = await together(self._output(store, source) for source in sources)
             for source, output in zip(sources, outputs, strict=True):
-                await asyncio.to_thread(join.add, f"job {source.job}", output, source.pattern, source.directory)
+                giver, is_apart = f"job {source.job}", functools.partial(_is_member_apart, taken, source)
+                await asyncio.to_thread(join.add, giver, output, source.pattern, source.directory, is_apart)
                 await join.compare(content)
         for each in order.absent:
             await asyncio.to_thread(join.refuse_stale, f"job {each.jobs[0]}", each.pattern, each.directory)

@@ -2,11 +2,13 @@
 
 For each path in the other's history, the first of these rules that fits decides.
 1. If this directory has had all the writes, or its own template has filled the path, nothing happens.
-2. If all the new writes are appends or changes of mode, they are applied to this directory's file.
+2. If all the new writes are appends or changes of mode, they are applied to this directory's file. A file that the
+   user has written since gets none that it has by a copy, and no earlier one if it was begun afresh.
 3. If this directory has a write that the other has not had, and the two versions differ, the merge is refused. Jobs'
    output files and known caches are exempt, and the later one stays.
 4. If the user's entry is not the one that the writers started from, and is newer than the write, it stays. If it is
-   older than even their submission, it was moved there at an unknown time, and the merge is refused.
+   older than even their submission, it was moved there at an unknown time, and the merge is refused. So it is if
+   the user edited it in between, since the write may build on the stale version.
 5. Otherwise the other's entry, or its absence, is taken as it is. A folder is removed or replaced only if it is empty.
 
 No content is copied. Where two files must be compared, the merge yields them, and is sent whether they are equal.
@@ -42,6 +44,7 @@ class _Had:
     def __init__(self, merged: set[int], receipts: list[Received], holders: list[Received], old: list[int]) -> None:
         """`holders` are those of the `receipts` whose folders hold that part. FORGOTTEN stands for the `old` jobs."""
         self._merged, self._receipts, self._holders = merged, receipts, holders
+        self._has_more: dict[_Had, bool] = {}
         self._has_forgotten = {self.has(job) for job in old}
         self.lacks_old_removals = not all(map(self.has_removals, old))
 
@@ -55,6 +58,13 @@ class _Had:
 
     def has_part(self, job: int) -> bool:
         return job == FORGOTTEN and len(self._has_forgotten) > 1
+
+    def has_more_than(self, other: "_Had") -> bool:
+        """Whether a job that the other knows nothing of has come back here, so that a change need not be the user's."""
+        if other not in self._has_more:
+            spans = (span for each in self._receipts for span in (*each.whole, *each.without_removals))
+            self._has_more[other] = not all(other.has(job) for first, last in spans for job in range(first, last + 1))
+        return self._has_more[other]
 
     def doubts(self, job: int) -> list[bool]:
         """For each receipt, whether it cannot tell."""
@@ -120,23 +130,37 @@ class Merge:
         if not (mine or own.files.travels(path)):  # it is only passed on
             return self._put(path, there, theirs)
         tries = {job for write in news for job in self._other.lineage.tries.get(write.job, ()) if had.has(job)}
+        users = (mine.base if mine.writes[0].is_append else None) if mine else here
+        if keeps_mode := self._has_users_mode(users, theirs, news) and not tries:
+            news = [replace(write, mode=-1) for write in news]
         if isinstance(there, File) and news[0].is_append and not tries:
             # Lines do not bring back a file that another job has removed. They do if the user has moved it away.
             if isinstance(here, File) or (here is None and (not mine or news[0].start == 0)):
-                return (yield from self._append(path, here, there, theirs, news))
+                return (yield from self._append(path, users, here, there, theirs, news))
             if all(write.start == write.end for write in news):
                 return
         rivals = self._rivals(path, theirs, tries)
         if writers := [write for write in rivals if write.start < write.end or not write.is_append]:
             if not (yield from self._wins(path, there, theirs, writers[-1])):
                 return
-        elif not mine or mine.writes[0].is_append:
-            users = mine.base if mine else here
-            if users and (yield from self._users_stays(path, users, there, theirs, news)):
-                return
+        elif users and (yield from self._users_stays(path, users, there, theirs, news, has_had_a_try=bool(tries))):
+            return
+        if keeps_mode and isinstance(there, File) and isinstance(users, File):
+            there = replace(there, mode=users.mode)
         if isinstance(there, File) and (mode := mode_after(rivals, there.mode)) != there.mode:
             there = replace(there, mode=mode)
         self._put(path, there, theirs)
+
+    def _has_users_mode(self, users: Named | None, theirs: History, news: list[Write]) -> bool:
+        """A change of mode has no date. The user's gives way only to a job's that is certainly later."""
+        if not (isinstance(users, File) and isinstance(theirs.base, File)):
+            return False
+        earlier = theirs.writes[: -len(news)]
+        if not theirs.writes[0].is_append and (earlier or theirs.first != news[0].job):  # it may be a job's mode
+            return False
+        later = (write for write in news if write.at_ns > self._own.lineage.submitted_ns)
+        known = {theirs.base.mode, *(write.mode for write in theirs.writes)}
+        return users.mode not in known and all(write.is_append and write.mode < 0 for write in later)
 
     def _rivals(self, path: bytes, theirs: History, tries: set[int]) -> list[Write]:
         """This side's writes that the other has not built on."""
@@ -157,11 +181,12 @@ class Merge:
             return False
         raise Refusal(
             f"{_name_of(rival)} and {_name_of(write)} each give it a different {self._shown(path)}, and neither"
-            " followed the other. Give each job its own file, or let one depend on the other"
+            " followed the other. Give each job its own file, or let one depend on the other. If one is a trial that"
+            " `singleton` has found, drop it with `towline remove`"
         )
 
     def _users_stays(
-        self, path: bytes, users: Named, there: Named | None, theirs: History, news: list[Write]
+        self, path: bytes, users: Named, there: Named | None, theirs: History, news: list[Write], *, has_had_a_try: bool
     ) -> Comparing[bool]:
         """If it does, it gets the lines that jobs have appended since the user wrote it."""
         write, had = news[0], self._ours.at(path)
@@ -178,12 +203,25 @@ class Merge:
         if theirs.first == write.job and had.has(write.job):  # a plain fetch has left only this removal undone
             return True
         may_be_a_jobs = theirs.first != write.job and (had.has(theirs.first) or any(had.doubts(theirs.first)))
-        was_moved_here = users.mtime_ns < theirs.since_ns and not may_be_a_jobs
-        if not was_moved_here or write.at_ns > self._own.lineage.submitted_ns or theirs.is_log:
+        if may_be_a_jobs or has_had_a_try or theirs.is_log:
             return False
-        if (yield from _are_equal(users, there)) or (yield from _are_equal(users, theirs.base)):
+        if users.mtime_ns < theirs.since_ns:
+            is_in_doubt = write.at_ns <= self._own.lineage.submitted_ns
+            doubt = "whether you put yours there before or after that"
+        else:
+            is_in_doubt = isinstance(there, File) and self._is_edited_input(path, theirs, news)
+            doubt = "what it would have made of your edit, which it did not have"
+        if not is_in_doubt or (yield from _are_equal(users, there)) or (yield from _are_equal(users, theirs.base)):
             return False
-        raise self._in_doubt(path, write, "whether you put yours there before or after that")
+        raise self._in_doubt(path, write, doubt)
+
+    def _is_edited_input(self, path: bytes, theirs: History, news: list[Write]) -> bool:
+        """For a file that has changed here since the writers' submission: whether only the user can have done that."""
+        is_input = isinstance(theirs.base, File) and theirs.since_ns > 0 and not KNOWN_CACHE.fullmatch(shown(path))
+        return is_input and not (self._may_hold_part(path, news) or self._has_had_others(path))
+
+    def _has_had_others(self, path: bytes) -> bool:
+        return self._ours.at(path).has_more_than(self._theirs.at(path))
 
     def _may_hold_part(self, path: bytes, news: list[Write]) -> bool:
         """Whether some of these writes may have reached the user's file though no receipt says so."""
@@ -192,10 +230,10 @@ class Merge:
         return is_delivered or any(any(had.doubts(write.job)) for write in news)
 
     def _append(
-        self, path: bytes, here: File | None, there: File, theirs: History, news: list[Write]
+        self, path: bytes, users: Named | None, here: File | None, there: File, theirs: History, news: list[Write]
     ) -> Comparing[None]:
         mine, had = self._own.history.get(path), self._ours.at(path)
-        held = mine.base if mine and not had.has_part(news[0].job) else here
+        held, due = mine.base if mine and not had.has_part(news[0].job) else here, news
         if isinstance(held, File) and held.size_bytes > news[0].start and look_of(held) != look_of(theirs.base):
             first, (shorter, longer) = news[0], sorted((held, there), key=lambda each: each.size_bytes)
             is_unsure = self._may_hold_part(path, news)
@@ -204,10 +242,43 @@ class Merge:
             is_unknown = all(had.doubts(first.job)) and first.at_ns < self._own.lineage.submitted_ns
             if is_unsure and (look_of(held) == look_of(there) or (yield from _is_start_of(shorter, longer))):
                 rest = (replace(each, start=max(each.start, shorter.size_bytes)) for each in news)
-                news = [each for each in rest if each.start <= each.end]
+                due = [each for each in rest if each.start <= each.end]
             elif (is_unknown or had.has_part(first.job)) and first.start < news[-1].end and not theirs.is_log:
                 raise self._in_doubt(path, first, "which of those lines yours has already")
-        self._grow(path, here, there, theirs, news)
+        if due is news and isinstance(users, File) and look_of(users) != look_of(theirs.base):
+            due = yield from self._due_after_user(path, users, there, theirs, news)
+            if not due:
+                return
+        self._grow(path, here, there, theirs, due)
+
+    def _due_after_user(
+        self, path: bytes, users: File, there: File, theirs: History, news: list[Write]
+    ) -> Comparing[list[Write]]:
+        """Leaves out the lines that the user has since copied into the file, or has written over."""
+        older = [write for write in news if write.start < write.end and write.at_ns <= users.mtime_ns]
+        if not older:
+            return news
+        rest = [write for write in news if write.start == write.end or write.at_ns > users.mtime_ns]
+        start_bytes = next(write.start for write in theirs.writes if write.is_append)
+        if look_of(users) == look_of(there) and (yield from _are_equal(users, there)):
+            return rest
+        has_start = yield from _have_same_bytes(users, there, 0, start_bytes)
+        if self._has_had_others(path):  # their lines may be equal to these, and their fetch has moved the file's time
+            if not (has_start or theirs.is_log):
+                raise self._in_doubt(path, older[0], "whether yours was begun afresh before or after that")
+            return news
+        if not has_start:
+            return rest
+        held_bytes = first_bytes = older[0].start
+        for write in older if self._own.copied_bytes.get(path, 0) <= first_bytes else ():
+            end = min(write.end, users.size_bytes)
+            if end <= write.start or not (yield from _have_same_bytes(users, there, write.start, end)):
+                break
+            held_bytes = self._own.copied_bytes[path] = end
+        if held_bytes == 0 or users.size_bytes < first_bytes:
+            return rest
+        cut = (replace(write, start=min(write.end, max(write.start, held_bytes))) for write in news)
+        return [write for write in cut if write.start < write.end or write.mode >= 0]
 
     def _grow(self, path: bytes, here: File | None, there: File, theirs: History, news: list[Write]) -> None:
         if here is None and news[0].start > 0 and all(write.start == write.end for write in news):
@@ -355,8 +426,17 @@ def _are_equal(one: Named | None, other: Named | None) -> Comparing[bool]:
 def _is_start_of(start: Named, file: Named | None) -> Comparing[bool]:
     if not (isinstance(start, File) and isinstance(file, File) and 0 < start.size_bytes <= file.size_bytes):
         return False
-    cut = replace(file, size_bytes=start.size_bytes, extents=extents_within(file, 0, start.size_bytes))
-    return (yield from _are_equal(start, cut))
+    return (yield from _have_same_bytes(start, file, 0, start.size_bytes))
+
+
+def _have_same_bytes(one: File, other: File, start: int, end: int) -> Comparing[bool]:
+    def part_of(file: File) -> File:
+        extents = [replace(each, offset=each.offset - start) for each in extents_within(file, start, end)]
+        return replace(file, size_bytes=end - start, extents=extents)
+
+    if end > min(one.size_bytes, other.size_bytes):
+        return False
+    return start == end or (yield from _are_equal(part_of(one), part_of(other)))
 
 
 def _name_of(write: Write) -> str:

@@ -64,6 +64,7 @@ class Tracked:
         filled = set(inputs.supplied).difference(inputs.given)
         self.filled = {path for at, path in enumerate(self.files.entries) if at in filled}  # from templates
         self.is_result = False  # of a job, which has therefore read those templates
+        self.copied_bytes: dict[bytes, int] = {}  # up to where a merge has taken the user's file for a copy of a job's
 
     def at(self, path: bytes) -> Named | None:
         return (self.files.entries if self.files.travels(path) else self.elsewhere).get(path)

@@ -85,6 +85,14 @@ class Output:
         )
         return self.knows_inputs and not is_same and not self.is_filled_template(entry)
 
+    def passes_on(self, path: bytes, entry: Named, is_maker: Callable[[int], bool]) -> bool:
+        """Whether the job has left alone a file or link that one of those jobs had made."""
+        before, _ = self._before
+        if not self.inputs.history or not (history := self.inputs.history.get(real := before.place_of(path))):
+            return False
+        is_unchanged = real in before.entries and _looks_the_same(before.entries[real], entry)
+        return is_unchanged and history.base is None and is_maker(history.writes[-1].job)
+
     def is_filled_template(self, entry: Named) -> bool:
         """One whose content the job has left alone."""
         return self._sent(entry) is not None and self._own[entry.path][1] and not self.is_rewritten(entry)
@@ -121,10 +129,13 @@ class Join:
         self._overruled: set[bytes] = set()  # where another job gives a file, but a filled template stays
         self._removed_templates: dict[bytes, Refusal] = {}  # by path: for a file there that may be one, unfilled
 
-    def add(self, giver: str, output: Output, pattern: str, directory: str) -> None:
+    def add(
+        self, giver: str, output: Output, pattern: str, directory: str, is_apart: Callable[[int], bool] | None = None
+    ) -> None:
         """Raises Refusal, with a reason for the job to fail.
 
-        A file takes the place of the job's own of that path, unless that is a filled template.
+        A file takes the place of the job's own of that path, unless that is a filled template. `is_apart` says whether
+        a job is another member of the giver's array, whose files go to a directory of their own.
         """
         patterns, has_matched = Patterns([pattern]), False
         top = _top_of(directory)
@@ -133,7 +144,7 @@ class Join:
         for count, (path, entry) in enumerate(walk):
             if max(count, len(self._joined.entries)) > MAX_ENTRIES:
                 raise Refusal(f"with the output of {giver}, it would have more than {MAX_ENTRIES:,} files")
-            if patterns.choose(path):
+            if patterns.choose(path) and not (is_apart and output.passes_on(path, entry, is_apart)):
                 has_matched = True
                 place = self._behind_shared_link(top + path, output.files, path)
                 if self._would_undo(output, entry, place):

@@ -41,9 +41,10 @@ from towline.client.fetching.view import Items, Source, View
 from towline.host.tasks import uninterrupted
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.jobs import ENDED, JobStatus
+from towline.protocol.software import KNOWN_CACHE
 from towline.store.api import Reader
 from towline.store.times import mtime_of
-from towline.store.tree import Directory, Progress, Symlink, Tree, is_within
+from towline.store.tree import Directory, File, Progress, Symlink, Tree, is_within
 from towline.store.tree_patterns import Patterns
 
 _ATTEMPTS = 5
@@ -194,8 +195,27 @@ def _note_lines(part: Part, view: View, planner: Planner, plan: Plan, arrival: A
                 jobs = [*jobs, int(part.status.id)]
             if jobs:
                 carried[real] = jobs
-    if carried or has_lines:
+    if carried or has_lines or (plan.files and part.status.state not in ENDED):
         arrival.begin(carried, begun_again)
+    if part.status.state not in ENDED:
+        made = (each for each in plan.directories if each.path in planner.wanted and not plan.found[each.path])
+        others: dict[bytes, Directory | File | Symlink] = {each.path: each for each in made}
+        others.update((link.path, link) for link in plan.links)
+        arrival.note_checkpoint(others | {real: step.file for step in plan.files for real in step.names})
+    if not planner.is_run:
+        _note_undone(planner, plan, arrival)
+
+
+def _note_undone(planner: Planner, plan: Plan, arrival: Arrival) -> None:
+    """Records whose later results the plan is about to put older ones over."""
+    steps = (step for step in plan.files if step.way is not Way.APPEND)
+    times = {real: step.file.mtime_ns for step in steps for real in step.names}
+    times |= {link.path: link.mtime_ns for link in plan.links}
+    times = {real: time_ns for real, time_ns in times.items() if not KNOWN_CACHE.fullmatch(os.fsdecode(real))}
+    newer = [real for real, time_ns in times.items() if (found := plan.found[real]) and mtime_of(found) > time_ns]
+    if newer or (times and arrival.is_repeat):
+        written = filter(None, map((written_by_runs(planner.root) | planner.record.written).get, newer))
+        arrival.undo(map(planner.descent.id_of_writer, written))
 
 
 def _note_arrival(
@@ -207,7 +227,7 @@ def _note_arrival(
     fetch.chain.had.setdefault(planner.root, set()).update(inputs.had, [int(part.status.id)])
     if arrival:
         lacks_removals = not planner.removes and any(plan.found[real] for real in planner.sent.keys() - planner.wanted)
-        arrival.end(Had.ALL_BUT_REMOVALS if lacks_removals else Had.ALL)
+        arrival.end(Had.ALL_BUT_REMOVALS if lacks_removals else Had.ALL, planner.wanted)
 
 
 def _plan(
@@ -251,6 +271,8 @@ def _plan(
             others = {each for each in fetch.results if not is_within(root, each)}
             results = {root, *fetch.results, *_fetched_beside(root, view)}
             sent, wanted = start.for_copy(results, others) if start else {}, view.for_copy(results, others)
+        if start:
+            replaced = replaced | following.begun_by_chain(fetch.chain, record, descent, wanted.keys() - sent.keys())
         outdated = following.outdated(record, job, sent, wanted)
         if fetch.patterns:
             left_out = wanted.keys() - (wanted := narrowed(sent, wanted, record, fetch.patterns)).keys()

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 
 from towline.client.fetching.contents import Contents, fingerprint
 from towline.client.fetching.plan import Plan, Planner
-from towline.client.fetching.record import Record
+from towline.client.fetching.record import Descent, Record
 from towline.client.fetching.view import NO_INODE, Item, Items
 from towline.store.in_place import is_in_place
 from towline.store.tree import Directory, File, parents_of
@@ -38,6 +38,23 @@ def outdated(record: Record, job: str, sent: Items, wanted: Items) -> Items:
             items.setdefault(real, Item(Directory(real), NO_INODE))
     gone = (real for real in sorted(items) if real not in wanted and real not in sent)
     return {real: items[real] for real in gone if os.path.realpath(above := os.path.dirname(real)) == above}
+
+
+def begun_by_chain(chain: Chain, record: Record, descent: Descent, made: Iterable[bytes]) -> set[bytes]:
+    """Of the paths that a job has `made`, those that no job of the run has written to the folder of `--output`.
+
+    Whatever lies there is no part of the run's directory, so the job's lines must not follow it.
+    """
+    had = chain.had.get(record.directory, set())
+    first = min(had, default=0)
+
+    def is_the_runs(real: bytes) -> bool:
+        if not (written := record.written.get(real)):
+            return False
+        id = descent.id_of_writer(written)
+        return written.job == descent.job or id in had or (written.is_interim and id > first)
+
+    return {real for real in made if not is_the_runs(real)}
 
 
 def changed_by_others(planner: Planner, plan: Plan) -> set[bytes]:

@@ -15,21 +15,22 @@ import enum
 import itertools
 import os
 import secrets
+import stat
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
 from blake3 import blake3
 
-from towline.client.fetching.record import changing_files_in, read_state, remove_state, state_file, write_state
+from towline.client.fetching.record import changing_files_in, is_as, read_state, remove_state, state_file, write_state
 from towline.host.disk import replace_file
 from towline.host.home import Home
 from towline.protocol.base import JobId
 from towline.protocol.jobs import JobStatus
 from towline.protocol.queue_job import Received
 from towline.store.api import StoreError
-from towline.store.tree import parents_of
+from towline.store.tree import Directory, File, Symlink, parents_of
 from towline.store.tree_scan import STAMP_NAME
 
 RECEIPTS_VERSION = 1
@@ -52,6 +53,7 @@ class _Mark(msgspec.Struct, array_like=True):
     had: Had
     submitted_by_at: float  # the job is no newer than this. After a restore, a newer one may have its id
     holds_below: bool = True  # for every folder in the directory. One of `--writes` may leave out the job's own
+    brought_by: int = 0  # the job whose fetch first brought all its files
 
 
 class _Marks(msgspec.Struct):
@@ -60,6 +62,7 @@ class _Marks(msgspec.Struct):
     since: int = _BEYOND_ALL_IDS  # the first id from which every fetch has left its mark
     jobs: dict[int, _Mark] = {}
     carried: dict[bytes, set[int]] = {}  # by file: the jobs whose lines came with a later job's version
+    from_checkpoints: dict[bytes, tuple[int, Directory | File | Symlink]] = {}  # by path: the job, and what it left
 
     def had(self, job: int) -> Had:
         return self.jobs[job].had if job in self.jobs else Had.NOTHING if job >= self.since else Had.UNKNOWN
@@ -74,6 +77,7 @@ class _Marks(msgspec.Struct):
     def forget(self, jobs: set[int]) -> None:
         self.jobs = {job: mark for job, mark in self.jobs.items() if job not in jobs}
         self.carried = {real: left for real, ids in self.carried.items() if (left := ids - jobs)}
+        self.from_checkpoints = {real: each for real, each in self.from_checkpoints.items() if each[0] not in jobs}
 
     def doubt_older_than(self, jobs: Iterable[JobStatus]) -> None:
         """Ids rise with time, so a mark that is older than a job with no higher id is from before a restore."""
@@ -191,11 +195,30 @@ def received_by(directory: bytes, deployment: str, jobs: Sequence[JobStatus]) ->
 
 def received_throughout(before: Received, after: Received) -> Received:
     """For a directory that was read between the two. Of a job that came back meanwhile, any part may have been read."""
-    had, arrived = (
-        {id for first, last in each.whole + each.without_removals for id in range(first, last + 1)}
-        for each in (before, after)
-    )
+    had, arrived = (ids_in(each.whole + each.without_removals) for each in (before, after))
     return msgspec.structs.replace(before, unknown=sorted(after.unknown + _spans(arrived - had)))
+
+
+def left_by_checkpoints(directories: Iterable[bytes], deployment: str) -> dict[bytes, int]:
+    """As in `Tree.from_checkpoints`."""
+    left = {}
+    for directory in directories:
+        for real, (job, entry) in _marks_in(directory, deployment, ()).from_checkpoints.items():
+            with contextlib.suppress(OSError):
+                status = os.lstat(real)
+                if isinstance(entry, Directory):
+                    is_untouched = stat.S_ISDIR(status.st_mode)
+                else:  # some file systems keep only whole seconds
+                    times_ns = entry.mtime_ns, entry.mtime_ns - entry.mtime_ns % 10**9
+                    is_untouched = any(is_as(entry, each, status, real) for each in times_ns)
+                if is_untouched:
+                    left[real] = job
+    return dict(sorted(left.items()))
+
+
+def ids_in(spans: Iterable[tuple[int, int]]) -> set[int]:
+    """For the spans of `Received`, which include their last ids."""
+    return {id for first, last in spans for id in range(first, last + 1)}
 
 
 def _spans(ids: Iterable[int]) -> list[tuple[int, int]]:
@@ -248,9 +271,34 @@ class Arrival:
             for real, ids in carried.items():
                 marks.carried.setdefault(real, set()).update(ids)
 
-    def end(self, had: Had) -> None:
+    def note_checkpoint(self, entries: Mapping[bytes, Directory | File | Symlink]) -> None:
+        """Call it before these are written. The job may yet remove them, and its output would not show that."""
         with self._changing() as (_, marks):
-            self._mark(marks, [*self._earlier, int(self._job.id)], had)
+            for real, entry in entries.items():
+                bare = msgspec.structs.replace(entry, extents=[]) if isinstance(entry, File) else entry
+                marks.from_checkpoints[real] = int(self._job.id), msgspec.structs.replace(bare, path=b"")
+
+    def undo(self, writers: Iterable[int]) -> None:
+        """Call it before the job's files go over later ones, which the fetches of the `writers` have brought.
+
+        The directory then no longer has all of those, of the later jobs with which this one first came, or of any job
+        in between, whose version a later one may have replaced.
+        """
+        with self._changing() as (_, marks):
+            own = int(self._job.id)
+            undone = {id for id in (*writers, marks.jobs[own].brought_by if own in marks.jobs else 0) if id > own}
+            last = max(undone, default=0)
+            for id in marks.jobs.keys() - {own, *self._earlier}:
+                if own < id <= last or marks.jobs[id].brought_by in undone:
+                    marks.jobs[id].had, marks.jobs[id].brought_by = Had.UNKNOWN, 0
+
+    def end(self, had: Had, output: Container[bytes] = ()) -> None:
+        """`output` has the paths that the job has left."""
+        with self._changing() as (_, marks):
+            self._mark(marks, ids := {*self._earlier, int(self._job.id)}, had)
+            for real, (job, _entry) in list(marks.from_checkpoints.items()):
+                if job in ids and (real in output or not os.path.lexists(real)):
+                    del marks.from_checkpoints[real]
 
     def _mark(self, marks: _Marks, ids: Iterable[int], had: Had) -> None:
         for id in ids:
@@ -258,6 +306,7 @@ class Arrival:
             marks.jobs[id] = _Mark(
                 max(mark.had, had), max(mark.submitted_by_at, self._job.submitted_at), self._holds_below
             )
+            marks.jobs[id].brought_by = mark.brought_by or (int(self._job.id) if had > Had.UNKNOWN else 0)
         if oldest := sorted(marks.jobs)[:-_MOST_KEPT]:
             marks.forget(set(oldest))
             marks.since = max(marks.since, oldest[-1] + 1)

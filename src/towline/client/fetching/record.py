@@ -65,6 +65,11 @@ class Descent:
     def repeats(self, job: str) -> bool:
         return is_earlier_try(job, self.job, self.rerun_of)
 
+    def id_of_writer(self, written: Written) -> int:
+        """0 for another deployment's job."""
+        id = written.job.partition(" ")[0]
+        return int(id) if id.isdecimal() and written.deployment == self.deployment else 0
+
     def includes(self, written: Written) -> bool:
         id = written.job.partition(" ")[0]
         is_that_job = (self.identities.get(id) or written.job).split()[:2] == written.job.split()[:2]

@@ -230,7 +230,8 @@ class Dependencies:
                 context.apply(job, CannotRun(stops.NeededOutputDestroyed(giver)))
                 return
             inputs = replication.stored(context.tables.specs[giver].inputs)
-            sources.append(Source(giver, replication.stored(output), each.pattern, each.directory, inputs))
+            submission = context.tables.jobs[giver].submission
+            sources.append(Source(giver, replication.stored(output), each.pattern, each.directory, inputs, submission))
         sites = list(dict.fromkeys([*self._sites_with_parts(job.id), *replication.storage]))
         sites.sort(key=lambda site: not replication.storage[site].reachable or replication.storage[site].usage.full)
         self._retention.open_upload(_hold_of(job), _hold_of(job))

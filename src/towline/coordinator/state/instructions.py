@@ -79,6 +79,7 @@ class Source:
     pattern: str
     directory: str
     inputs: Stored
+    submission: str = ""  # as in `Job`: the members of an array share it
 
 
 @dataclass(slots=True)
