@@ -1,24 +1,32 @@
-"""What a script's directives and variables mean for the queue's commands that it calls."""
+"""What the queue's commands tell a script of its own steps and ids."""
 
-from tests.end_to_end.test_directives import me, write  # noqa: F401
+from tests.end_to_end.test_directives import completed, me, write  # noqa: F401
 from tests.support.command import shared_home  # noqa: F401
 
 
-def test_srun_appends_and_overcommits_if_the_directives_say_so(me):  # noqa: F811
-    (me.cwd / "model.log").write_text("year 1\n")
-    write(me, "#!/bin/sh\n#SBATCH -n 1 --open-mode=append -O\nsrun -n 3 -o model.log echo year 2")
-    me("run", "job.slurm")
-    assert (me.cwd / "model.log").read_text() == "year 1\n" + "year 2\n" * 3
+def test_sacct_shows_how_each_step_ended(me):  # noqa: F811
+    write(
+        me,
+        """#!/bin/sh
+        #SBATCH -n 1 -J tide
+        srun sh -c 'exit 3' & wait; srun /bin/true
+        sacct -nP -j $SLURM_JOB_ID -o JobName,State,ExitCode,DerivedExitCode
+        sacct -nPX -j $SLURM_JOB_ID -o State
+        for step in 0 0 0 0 0 1 $1; do sacct -nP -j $SLURM_JOB_ID.$step -o ExitCode; done | uniq""",
+    )
+    wanted = ["tide|RUNNING|0:0|3:0", "sh|FAILED|3:0|", "true|COMPLETED|0:0|", "RUNNING", "3:0", "0:0"]
+    assert me("run", "job.slurm").stdout.split() == wanted
+    assert ".7 ended is not known" in me("run", "job.slurm", 7, status=1).stderr
 
 
-def test_dates_are_in_the_zone_that_the_script_has(me):  # noqa: F811
-    script = """#!/bin/sh
-#SBATCH -n 1 --time=10:00:00
-hours_left() { echo $((($(date -d "$1" +%s) - $(date +%s) + 1800) / 3600)); }
-hours_left "$(squeue -h -o %e)"
-export TZ=WEST+7
-hours_left "$(scontrol show job | sed -n 's/.*EndTime=//p')"
-hours_left "@$(SLURM_TIME_FORMAT=%s sacct -nP -o Start)"
-"""
-    write(me, script)
-    assert me("run", "job.slurm", TZ="Asia/Tokyo").stdout == "10\n10\n0\n"
+def test_a_member_has_its_own_id_and_its_number(me):  # noqa: F811
+    write(
+        me,
+        """#!/bin/sh
+        #SBATCH --array=7-8 -J tide
+        scontrol show job $SLURM_JOB_ID | head -1; squeue -h -j $SLURM_JOB_ID -o '%i %A'; sacct -nP -o JobID,JobIDRaw
+        SQUEUE_FORMAT=%all squeue -h | tr '|' '\\n' | grep -xE 'tide|RUNNING'""",
+    )
+    first, job = completed(me, "job.slurm")
+    wanted = [f"JobId={job} ArrayJobId={first} ArrayTaskId=8 JobName=tide", f"{first}_8 {job}", f"{first}_8|{job}"]
+    assert me("logs", job).stdout.splitlines() == [*wanted, "tide", "RUNNING"]

@@ -55,29 +55,75 @@ def queue_of(directives: Sequence[Directive]) -> Queue | None:
     return next((queue for mark, queue in _QUEUES.items() if mark in marks), None)
 
 
-def read_directives(script: str, directives: Sequence[Directive], queue: Queue, env: Mapping[str, str]) -> Request:
-    """`env` is the submitter's. Raises Refusal."""
-    request = Request(queue, exports_all=queue == "slurm")
-    for each in directives:
-        if each.mark == "TOWLINE" or each.why_unread or _QUEUES.get(each.mark) != queue:
-            why_unused = each.why_unread or "it is for another queue" * (each.mark != "TOWLINE")
-            request.readings.append(Reading(each.line, str(each), why_unused))
-        elif (words := each.words(script)) in (["hetjob"], ["packjob"]):
-            request.components.append(Component())
-            request.readings.append(Reading(each.line, words[0]))
-        else:
-            try:
-                take_options(request, OPTIONS[queue], words, each.line)
-            except ValueError as error:
-                raise each.refusal(script, error) from None
-            if words:
-                raise each.refusal(script, f"{each.text}, in which {words[0]!a} is no option. A comment begins with #")
+def read_directives(
+    script: str, directives: Sequence[Directive], queue: Queue, env: Mapping[str, str], call: Request | None = None
+) -> Request:
+    """`env` is the submitter's. `call` has the options of `sbatch` or `qsub`, which are not applied. Raises Refusal."""
+    request = _read(script, directives, queue)
+    if not any(each.part.has_size or "ignore-pbs" in each.switches for each in (request, call or request)):
+        _take_the_others_sizes(request, script, directives)
     for name in sorted(slurm.VARIABLES.keys() & env.keys()) if queue == "slurm" else ():
         try:
             take_options(request, slurm.OPTIONS, [f"{slurm.VARIABLES[name]}={env[name]}"] * bool(env[name]))
         except ValueError as error:
             raise Refusal(f"the variable {name} stands for {error}") from None
     return request
+
+
+def _read(script: str, directives: Sequence[Directive], queue: Queue) -> Request:
+    request = target = Request(queue, exports_all=queue == "slurm")
+    for each in directives:
+        if each.mark == "TOWLINE" or each.why_unread or _QUEUES.get(each.mark) != queue:
+            why_unused = each.why_unread or "it is for another queue" * (each.mark != "TOWLINE")
+            request.readings.append(Reading(each.line, str(each), why_unused))
+        elif (words := each.words(script)) in (["hetjob"], ["packjob"]):
+            # The script runs in the first component, and the options of `sbatch` go to that one too.
+            request.components.append(Component())
+            request.readings.append(Reading(each.line, words[0]))
+            request.current, target = 0, Request(queue, request.components, readings=request.readings)
+        else:
+            try:
+                take_options(target, OPTIONS[queue], words, each.line)
+            except ValueError as error:
+                raise each.refusal(script, error) from None
+            if words:
+                raise each.refusal(script, f"{each.text}, in which {words[0]!a} is no option. A comment begins with #")
+            _join(request, target)
+    return request
+
+
+def _join(request: Request, later: Request) -> None:
+    """Takes what a later component asks of the whole job. All components start together, and share their steps."""
+    request.follows, request.is_singleton = later.follows | request.follows, request.is_singleton or later.is_singleton
+    request.time_s = request.time_s or later.time_s
+    if later.signal and not later.signal.to_script:
+        request.signal = request.signal or later.signal
+    if "SLURM_OVERCOMMIT" in later.variables:
+        request.variables["SLURM_OVERCOMMIT"] = "1"
+
+
+def _take_the_others_sizes(request: Request, script: str, directives: Sequence[Directive]) -> None:
+    """`sbatch` reads #PBS lines too. A `qsub` that is given only #SBATCH lines must be Slurm's wrapper."""
+    read = [each for each in directives if not each.why_unread]
+    if request.queue == "slurm":
+        lines = [each for each in read if each.mark == "PBS" and pbs.gives_size(each.text)]
+    else:
+        lines = [each for each in read if each.mark == "SBATCH"] * all(each.mark != "PBS" for each in read)
+    if not lines or len(request.components) > 1:
+        return
+    other, own = _read(script, lines, _QUEUES[lines[0].mark]), request.part
+    for part in other.components:
+        if not part.hardware.has_tasks:  # Slurm then takes its cores for the least that a node must have
+            part.hardware.least_cores = (part.tasks_per_node or 1) * (part.cores_per_task or 1)
+            part.hardware.least_cores *= bool(part.hardware.threads)
+            part.tasks_per_node = part.cores_per_task = None
+        part.cores_per_task = own.cores_per_task or part.cores_per_task
+        part.hardware.is_whole |= own.hardware.is_whole
+        if own.has_memory:
+            part.node_bytes, part.core_bytes, part.total_bytes = own.node_bytes, own.core_bytes, own.total_bytes
+    taken = {each.line for each in lines}
+    readings = [*other.readings, *(each for each in request.readings if each.line not in taken)]
+    request.components, request.readings = other.components, sorted(readings, key=lambda each: each.line)
 
 
 def refuse_misspelt(script: str, text: str) -> None:

@@ -16,13 +16,14 @@ from towline.batch.arrays import parse_array
 from towline.batch.directives import OPTIONS, directives_in, read_directives, refuse_misspelt
 from towline.batch.login_profile import after_profile
 from towline.batch.own_options import likeness_of, options_for, override, own_lines
-from towline.batch.plan import programs_for, queue_job, widest_step
+from towline.batch.plan import programs_for, queue_job, refuse_unknown_ranks
 from towline.batch.request import Request, take_options
 from towline.batch.script_uses import shared_id_in
 from towline.batch.shells import command_for, interpreter_of, is_login, shell_among
 from towline.batch.variables import names_in_folders
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import JobSpec, Program, SuccessCheck
+from towline.protocol.levels import Since
 from towline.protocol.own_options import Options
 from towline.protocol.queue_calls import CALLER, SubmitCall
 from towline.protocol.queue_job import Queue
@@ -43,6 +44,7 @@ class Caller:
     submitter: Submitter
     umask: int
     soft_limits: dict[int, int]
+    level: int
 
 
 def operands_of(queue: Queue, words: Sequence[str]) -> tuple[Request, list[str]]:
@@ -68,7 +70,7 @@ def next_job(queue: Queue, words: Sequence[str], text: str, caller: Caller, alia
     directives, own = list(directives_in(text)), caller.spec.queue
     if own and name in (f"{RUN_PATH}/{SCRIPT_FILE}", f"{RUN_PATH}/{SPARE_SCRIPT}"):  # as in `sbatch $0`
         name = own.command
-    request = read_directives(name, directives, queue, caller.env)
+    request = read_directives(name, directives, queue, caller.env, options)
     likeness, first = likeness_of(name, text, directives, request), caller.spec.first_script
     _take(request, list(words))
     lines = [each.text for each in own_lines(directives)]
@@ -84,7 +86,11 @@ def next_job(queue: Queue, words: Sequence[str], text: str, caller: Caller, alia
         members, at_once = parse_array(request.array) if request.array else ([], None)
     except ValueError as error:
         raise Refusal(str(error)) from None
-    new_queue = queue_job(request, members, caller.directory)
+    new_queue = queue_job(request, members, caller.directory, text)
+    is_unchecked = caller.level < Since.KNOWN_NODE_SIZES
+    has_callers_nodes = own and own.node_size == "told" and request.part.nodes and len(request.components) == 1
+    if new_queue.node_size == "open" and (has_callers_nodes or is_unchecked):
+        new_queue.node_size = "told"
     new_queue.alias, new_queue.array_id, new_queue.script = alias, alias * bool(members), os.fsencode(text)
     new_queue.command = os.path.join(caller.directory, name)
     new_queue.names_in_folders = names_in_folders(request, members)
@@ -107,9 +113,12 @@ def next_job(queue: Queue, words: Sequence[str], text: str, caller: Caller, alia
     argv = [*command_for(interpreter, f"{RUN_PATH}/{SCRIPT_FILE}", new_queue.modules_home), *arguments]
     success = SuccessCheck(text=ours.success_text or "", file=ours.success_file, step=ours.success_step or UNSET)
     script = Program(ranks=1, argv=argv, executable=argv[0], source="site")
+    programs = programs_for(request, script, text, _cores_of_a_node(caller.spec))
+    if not is_unchecked:
+        refuse_unknown_ranks(name, text, new_queue.node_size, programs[0])
     spec = replace(
         caller.spec,
-        programs=programs_for(request, script, max(widest_step(text), _slots_for_nodes(request, caller.spec))),
+        programs=programs,
         batch=True,
         queue=new_queue,
         name=request.name or os.path.basename(name),
@@ -146,9 +155,9 @@ def _means_caller(word: str, caller: Caller) -> bool:
     return own.shared_id == "member"
 
 
-def _slots_for_nodes(request: Request, caller: JobSpec) -> int:
+def _cores_of_a_node(caller: JobSpec) -> int:
     """Whole nodes are as large as the caller's."""
-    return (request.part.nodes or 0) * max(caller.programs[0].slots_by_node, default=0) * caller.size_at(0).cores
+    return max(caller.programs[0].slots_by_node, default=0) * caller.size_at(0).cores
 
 
 def _variables(request: Request, caller: Caller) -> tuple[dict[str, str], dict[str, str | None]]:

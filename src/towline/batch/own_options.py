@@ -13,6 +13,7 @@ from blake3 import blake3
 from msgspec.structs import asdict
 
 from towline.batch.directives import Directive
+from towline.batch.plan import node_size_of
 from towline.batch.request import Request
 from towline.batch.script_uses import programs_of
 from towline.protocol.base import Refusal
@@ -36,8 +37,7 @@ def combined(options: Iterable[Options], without: Collection[str] = ()) -> Optio
 def settled_by(call: Request) -> set[str]:
     """Those of `OVERRIDING` that the options of `sbatch` or `qsub` give."""
     part = call.part
-    has_memory = (part.node_bytes, part.core_bytes, part.total_bytes) != (None, None, None)
-    values = (part.tasks or part.tasks_per_node, part.cores_per_task, has_memory, call.time_s, call.name)
+    values = (part.tasks or part.tasks_per_node, part.cores_per_task, part.has_memory, call.time_s, call.name)
     return {name for name, value in zip(OVERRIDING, values, strict=True) if value}
 
 
@@ -47,7 +47,7 @@ def likeness_of(script: str, text: str, directives: Sequence[Directive], request
     header = "\n".join(str(each) for each in directives if not each.why_unread)
     return Likeness(
         name=os.fsencode(request.name or os.path.basename(script)).decode(errors="replace"),
-        sizes=[{name: value for name, value in part.items() if value is not None} for part in parts],
+        sizes=[{name: value for name, value in part.items() if isinstance(value, int)} for part in parts],
         directives=header and blake3(os.fsencode(header)).hexdigest(8),
         programs=sorted(zlib.crc32(os.fsencode(each)) for each in programs_of(text))[:_MOST_PROGRAMS],
     )
@@ -83,6 +83,10 @@ def override(request: Request, options: Options) -> None:
     if options.ranks and len(request.components) > 1:
         raise Refusal("the script asks for several kinds of nodes, so -n cannot give its size. Leave -n out")
     for part in request.components:
+        if options.ranks and node_size_of(part) == "open":
+            part.hardware.told = "node"
+        elif options.ranks or options.cores_per_rank:
+            part.hardware.told = "slots"
         if options.ranks:
             part.tasks, part.most_nodes = options.ranks, None
         part.cores_per_task = options.cores_per_rank or part.cores_per_task

@@ -6,6 +6,7 @@ from collections.abc import Mapping
 from towline.batch.request import (
     CannotTake,
     Component,
+    Hardware,
     Option,
     Request,
     add_dependencies,
@@ -49,8 +50,10 @@ def _chunk(text: str) -> Component:
     cores, ppn, tasks, threads = (
         count(asked.pop(name)) if name in asked else 0 for name in ("ncpus", "ppn", "mpiprocs", "ompthreads")
     )
+    hardware = Hardware(threads=threads or cores, has_tasks=bool(tasks or ppn))
     tasks = tasks or ppn or max(1, cores // (threads or 1))
     chunk = Component(nodes, nodes, tasks_per_node=tasks, cores_per_task=threads or max(1, cores // tasks))
+    chunk.hardware = hardware
     chunk.node_bytes = _size_bytes(asked.pop("mem")) if "mem" in asked else None
     _check_others(asked)
     return chunk
@@ -65,6 +68,8 @@ def _set_resources(request: Request, text: str) -> str | None:
                 each.core_bytes, each.total_bytes = earlier.core_bytes, earlier.total_bytes
         elif name in _COUNTS:
             setattr(request.part, _COUNTS[name], count(value))
+            if name == "ncpus":  # PBS makes one chunk of it
+                request.part.hardware.threads = count(value)
         elif name in _MEMORIES:
             for each in request.components:
                 each.set_memory(_MEMORIES[name], _size_bytes(value))
@@ -112,6 +117,10 @@ def _set_join(request: Request, text: str) -> None:
     if text not in ("oe", "eo", "n"):
         raise CannotTake("must be oe, eo or n")
     request.joins = text.strip("n")
+
+
+def gives_size(directive: str) -> bool:
+    return bool(re.search(rf"(?<!\S)-l\s*(\S*,)?[\"']?(select|nodes|{'|'.join(_COUNTS)})=", directive))
 
 
 OPTIONS = table(

@@ -8,35 +8,54 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from towline.batch.request import Component, Request
+from towline.batch.script_steps import Width, refuse_ranks_by_hardware, widest_step
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import Program
-from towline.protocol.queue_job import QueueJob
+from towline.protocol.queue_job import NodeSize, QueueJob
 from towline.protocol.sizes import MAX_RANKS
 
-_LAUNCH = re.compile(r"\b(?:srun|mpiexec|mpirun)\b[^\n#;|&]{0,500}")
-_SIZES = [
-    re.compile(rf"""\s(?:{flags})[ \t=]*["']?\$?\{{?(\w+)""") for flags in ("-np|-n|--ntasks", "-c|--cpus-per-task")
-]
+_SETS_THREADS = re.compile(r"(?m)^[^#\n]*?\b(OMP_NUM_THREADS=|setenv +OMP_NUM_THREADS\b)")
 
 
-def widest_step(script: str) -> int:
-    """The most cores that a launcher is seen to ask for, by numbers or by variables that are set to numbers."""
-    code = re.sub(r"(?m)^[ \t]*#.*", "", script).replace("\\\n", " ")
-    values = dict(re.findall(r"\b(\w+) ?= ?[\"']?([0-9]{1,5})\b", code))
-
-    def number(found: re.Match[str] | None) -> int:
-        word = str(found[1]) if found else ""
-        return int(text) if re.fullmatch("[0-9]{1,5}", text := values.get(word) or word) else 1
-
-    return max((math.prod(number(size.search(line)) for size in _SIZES) for line in _LAUNCH.findall(code)), default=0)
+def _nodes(part: Component) -> int:
+    """0 if the script asks for none."""
+    named = part.hardware.named_nodes
+    return part.nodes or named * (named > 1)
 
 
-def slots_by_node(part: Component, widest: int = 0) -> list[int]:
-    """A script that names only nodes counts on its centre's cores, so it gets enough for its `widest` step."""
-    least, per_node = part.nodes or 1, part.tasks_per_node
-    tasks = part.tasks or least * (
-        per_node or max(1, -(-widest // least // (part.cores_per_task or 1)) * bool(part.nodes))
-    )
+def _implied_tasks(part: Component) -> int:
+    """On each node. Without a number of tasks, `sbatch` multiplies the sockets, cores and threads that it is given."""
+    own = part.hardware
+    counts = list(filter(None, (own.sockets, own.cores_per_socket, own.threads_per_core)))
+    has_fixed_nodes = (_nodes(part) or own.is_for_one_node) and part.nodes == part.most_nodes
+    return math.prod(counts) if counts and has_fixed_nodes and not (part.tasks or part.tasks_per_node) else 0
+
+
+def node_size_of(part: Component) -> NodeSize:
+    own = part.hardware
+    if own.told == "node":
+        return "told"
+    if part.tasks or part.tasks_per_node:
+        return "cores open" if own.is_whole or own.least_cores else "asked"
+    if (own.cores_per_socket and _implied_tasks(part)) or (own.least_cores and not own.is_whole):
+        return "cores open"
+    if own.is_whole or (_nodes(part) and (own.told or (part.cores_per_task or 1) == 1)):
+        return "open"
+    return "cores open" if _nodes(part) else "asked"
+
+
+def node_size(request: Request) -> NodeSize:
+    """That of the component of which the least is known."""
+    return max(map(node_size_of, request.components), key=("asked", "told", "cores open", "open").index)
+
+
+def slots_by_node(part: Component, cores: int = 0) -> list[int]:
+    """A script that gives no number of tasks gets slots for so many `cores` on each node."""
+    least, per_node = _nodes(part) or 1, part.tasks_per_node
+    if part.hardware.nodes_file and not (part.nodes or part.tasks):
+        raise Refusal(f"only {part.hardware.nodes_file} says how many nodes the job has. Add --nodes to the directives")
+    unasked = max(1, _implied_tasks(part), -(-max(cores, part.hardware.least_cores) // (part.cores_per_task or 1)))
+    tasks = part.tasks or least * (per_node or unasked)
     nodes = min(tasks, max(least, -(-tasks // (per_node or tasks))))
     if part.most_nodes and nodes > part.most_nodes:
         raise Refusal(f"{tasks} tasks do not fit on {part.most_nodes} nodes of {per_node}, as the directives ask")
@@ -45,22 +64,36 @@ def slots_by_node(part: Component, widest: int = 0) -> list[int]:
     return [tasks // nodes + (node < tasks % nodes) for node in range(nodes)]
 
 
-def programs_for(request: Request, script: Program, widest: int) -> list[Program]:
-    """One for each component."""
-    layouts = [slots_by_node(part, widest * (len(request.components) == 1)) for part in request.components]
+def programs_for(request: Request, script: Program, text: str, whole_node: int = 0) -> list[Program]:
+    """One for each component. A node whose size is open gets cores for the widest step, or those of a `whole_node`."""
+    first, widest = request.components[0], Width()
+    if len(request.components) == 1 and node_size(request) != "asked":
+        asked, has_tasks = slots_by_node(first), first.tasks or first.tasks_per_node or _implied_tasks(first)
+        widest = widest_step(text, len(asked), sum(asked) if has_tasks else 0)
+        widest = Width(max(widest.of_any, whole_node * bool(first.nodes)), widest.of_srun)
+    layouts = [slots_by_node(part, widest.of_any) for part in request.components]
     programs = []
     for part, layout in zip(request.components, layouts, strict=True):
-        cores = part.cores_per_task or 1
+        is_settled = part.hardware.told or "SLURM_OVERCOMMIT" in request.variables
+        cores = max(part.cores_per_task or 1, 0 if is_settled else -(-widest.of_srun // layout[0]))
         memory_bytes = (part.node_bytes or 0) // layout[0] + (part.core_bytes or 0) * cores
         memory_bytes += (part.total_bytes or 0) // sum(map(sum, layouts))
         if memory_bytes >> 60:
             raise Refusal("the directives ask for far too much memory")
         sized = replace(script, ranks=sum(layout), cores_per_rank=cores, memory_per_rank_bytes=memory_bytes or None)
-        programs.append(replace(sized, slots_by_node=layout if part.nodes or part.tasks_per_node else []))
+        has_nodes = _nodes(part) or part.tasks_per_node or (layout != [1] and not part.tasks)
+        programs.append(replace(sized, slots_by_node=layout if has_nodes else []))
     return programs
 
 
-def queue_job(request: Request, members: Sequence[int], submitted_in: str) -> QueueJob:
+def refuse_unknown_ranks(name: str, text: str, size: NodeSize, first: Program) -> None:
+    """A node of one core is surely not the centre's."""
+    has_one_core = (first.slots_by_node or [first.ranks])[0] == first.cores_per_rank == 1
+    if size == "open" or (size == "cores open" and has_one_core):
+        refuse_ranks_by_hardware(name, text, has_tasks=size != "open")
+
+
+def queue_job(request: Request, members: Sequence[int], submitted_in: str, text: str = "") -> QueueJob:
     output, error = _slurms_files(request, members) if request.queue == "slurm" else _pbs_files(request, members)
     if request.queue == "pbs":  # its files do not follow the script to another directory
         output, error = (os.path.join(submitted_in.replace("%", "%%"), each) for each in (output, error))
@@ -70,6 +103,10 @@ def queue_job(request: Request, members: Sequence[int], submitted_in: str) -> Qu
     return QueueJob(
         queue=request.queue,
         variables=variables | request.variables,
+        implied=_implied_variables(request),
+        node_size=node_size(request),
+        threads=request.components[0].hardware.threads * (request.queue == "pbs"),
+        sets_threads=bool(request.queue == "pbs" and _SETS_THREADS.search(text)),
         output=output,
         error=error,
         input=stdin,
@@ -95,6 +132,19 @@ def _pbs_files(request: Request, members: Sequence[int]) -> tuple[str, str]:
     return (files[request.joins[0]],) * 2 if request.joins else (files["o"], files["e"])
 
 
+def _endings(request: Request, index: int) -> list[str]:
+    """Of the names of that component's variables."""
+    return [""] * (index == 0) + [f"_HET_GROUP_{index}"] * (len(request.components) > 1)
+
+
+def _implied_variables(request: Request) -> dict[str, str]:
+    variables = dict(request.implied)
+    for index, part in enumerate(request.components):
+        for ending in _endings(request, index) if _implied_tasks(part) else ():
+            variables |= {name + ending: str(sum(slots_by_node(part))) for name in ("SLURM_NTASKS", "SLURM_NPROCS")}
+    return variables
+
+
 def _slurms_variables(request: Request, members: Sequence[int]) -> dict[str, str]:
     """`sbatch` sets most of them only for an option that it was given."""
     variables = {"SLURM_JOB_PARTITION": "towline", "SLURM_CLUSTER_NAME": "towline"}
@@ -108,7 +158,7 @@ def _slurms_variables(request: Request, members: Sequence[int]) -> dict[str, str
             "SLURM_MEM_PER_NODE": part.node_bytes and part.node_bytes >> 20,
             "SLURM_MEM_PER_CPU": part.core_bytes and part.core_bytes >> 20,
         }
-        for ending in [""] * (index == 0) + [f"_HET_GROUP_{index}"] * (len(request.components) > 1):
+        for ending in _endings(request, index):
             variables |= {name + ending: str(value) for name, value in asked.items() if value}
     if members:
         step = re.fullmatch(r"\d+-\d+:(\d+)(%\d+)?", request.array)

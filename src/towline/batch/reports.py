@@ -4,14 +4,25 @@ Each raises Refusal for what it cannot answer truly.
 """
 
 import itertools
+import os
 from collections.abc import Mapping, Sequence
 
 from towline.batch.arrays import MAX_MEMBERS
-from towline.batch.tables import Row, sacct_options, sacct_table, squeue_options, squeue_table, states_in, value_of
+from towline.batch.tables import (
+    UNKNOWN_STEP,
+    Row,
+    sacct_options,
+    sacct_table,
+    squeue_options,
+    squeue_table,
+    states_in,
+    value_of,
+)
 from towline.batch.tables import read_options as read_options
 from towline.batch.variables import file_name
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import JobSpec
+from towline.protocol.queue_calls import SrunStep
 from towline.protocol.queue_ids import QueueId, parse_id, split_ids
 from towline.protocol.queue_job import QueueJob
 from towline.protocol.queue_nodes import host_list, hosts_in, nodes_of
@@ -22,7 +33,7 @@ _OF_QSTAT |= {"Error_Path": "StdErr", "Output_Path": "StdOut", "Resource_List.wa
 _OF_QSTAT |= {"Resource_List.ncpus": "NumCPUs", "Resource_List.mpiprocs": "NumTasks"}
 _OF_QSTAT |= {"Resource_List.nodect": "NumNodes"}
 _LINES = (
-    *("JobId JobName", "UserId Account QOS", "JobState Reason", "Restarts BatchFlag ExitCode", "RunTime TimeLimit"),
+    *("UserId Account QOS", "JobState Reason", "Restarts BatchFlag ExitCode", "RunTime TimeLimit"),
     *("StartTime EndTime", "Partition", "NodeList", "BatchHost", "NumNodes NumCPUs NumTasks CPUs/Task", "Command"),
     *("WorkDir", "StdErr", "StdOut"),
 )
@@ -42,7 +53,8 @@ def row_of(spec: JobSpec, job: str, user: str, ran_s: float | None, now_at: floa
         return name if name.startswith("/") else f"{directory}/{name}"
 
     row = {
-        "JobId": job,
+        "JobId": job if spec.member is None else f"{queue.array_id or job}_{spec.member}",
+        "JobIdRaw": job,
         "ArrayJobId": queue.array_id or job,
         "ArrayTaskId": "N/A" if spec.member is None else spec.member,
         "SubmitTime": "Unknown",
@@ -77,12 +89,25 @@ def row_of(spec: JobSpec, job: str, user: str, ran_s: float | None, now_at: floa
     return {name: str(value) for name, value in row.items()}
 
 
+def steps_row(job: Row, number: int, step: SrunStep, ran_s: float) -> Row:
+    state = "RUNNING" if step.status is None else "FAILED" if step.status else "COMPLETED"
+    return {
+        **{name: job[name] for name in ("ArrayJobId", "ArrayTaskId", "Account")},
+        **{name: f"{job[name]}.{number}" for name in ("JobId", "JobIdRaw")},
+        "Step": str(number),
+        "JobName": os.fsdecode(step.name),
+        "JobState": state,
+        "ExitCode": f"{step.status or 0}:0",
+        "NumTasks": str(step.ranks),
+        "RunTime": str(int((ran_s if step.ended_s is None else step.ended_s) - step.began_s)),
+    }
+
+
 def _named(rows: Sequence[Row], ids: Sequence[str]) -> list[Row]:
     def is_named(id: QueueId, row: Row) -> bool:
         """An array that the job has submitted has one row, which stands for each of its members."""
-        if not row["ArrayTaskId"].isdecimal():
-            return id.job == row["JobId"]
-        return id.names(row["JobId"], row["ArrayJobId"], int(row["ArrayTaskId"])) or id.job == row["JobId"]
+        job, member = row["JobIdRaw"].partition(".")[0], row["ArrayTaskId"]
+        return id.job == job or (member.isdecimal() and id.names(job, row["ArrayJobId"], int(member)))
 
     shown = []
     for word in filter(None, ids):
@@ -109,8 +134,13 @@ def scontrol(words: Sequence[str], env: Mapping[str, str], rows: Sequence[Row]) 
     if command != "show" or what.lower() not in ("job", "jobs", "jobid"):
         raise Refusal("Towline's scontrol can only show hostnames, a hostlist, the job and the config")
     shown, between = _named(rows, [rest]), " " if "--oneliner" in options else "\n   "
-    lines = ([" ".join(f"{name}={value_of(row, name)}" for name in each.split()) for each in _LINES] for row in shown)
-    return "".join(between.join(each) + "\n" for each in lines), shown
+    return "".join(between.join(_lines_of(row)) + "\n" for row in shown), shown
+
+
+def _lines_of(row: Row) -> list[str]:
+    row = row | {"JobId": row["JobIdRaw"]}
+    first = f"JobId {'ArrayJobId ArrayTaskId' * row['ArrayTaskId'].isdecimal()} JobName"
+    return [" ".join(f"{name}={value_of(row, name)}" for name in each.split()) for each in (first, *_LINES)]
 
 
 def _folded(hosts: list[str], *, sorts: bool) -> str:
@@ -139,8 +169,25 @@ def squeue(words: Sequence[str], env: Mapping[str, str], rows: Sequence[Row]) ->
 def sacct(words: Sequence[str], env: Mapping[str, str], rows: Sequence[Row]) -> tuple[str, Sequence[Row]]:
     options, _ = sacct_options(words, env)
     states, names = states_in(options.get("--state", "all")), options.get("--name", "").split(",")
-    shown = [row for row in _named(rows, split_ids(options.get("--jobs", ""))) if row["JobState"] in states]
-    shown = [row for row in shown if "--name" not in options or row["JobName"] in names]
+    shown = [row for word in split_ids(options.get("--jobs", "")) or [""] for row in _with_steps(rows, word)]
+    shown = [row for row in shown if row["JobState"] in states and not ("Step" in row and "--allocations" in options)]
+    shown = [row for row in shown if "--name" not in options or (rows[0] if "Step" in row else row)["JobName"] in names]
+    return sacct_table(options, shown), shown
+
+
+def _with_steps(rows: Sequence[Row], word: str) -> list[Row]:
+    """The job's own row stands for its batch step."""
+    named, step = _named(rows, [word]), parse_id(word).step
+    if not step.isdecimal():
+        return named
+    if not (found := [row for row in named if row.get("Step") == step]):
+        return [named[0] | {UNKNOWN_STEP: word}]
+    return found
+
+
+def sstat(words: Sequence[str], env: Mapping[str, str], rows: Sequence[Row]) -> tuple[str, Sequence[Row]]:
+    options, _ = sacct_options(words, env)
+    shown = _named(rows, split_ids(options.get("--jobs", "")))
     return sacct_table(options, shown), shown
 
 
@@ -150,12 +197,12 @@ def qstat(words: Sequence[str], env: Mapping[str, str], rows: Sequence[Row]) -> 
     for row in shown:
         state = row["StateCompact"].replace("PD", "Q")
         if "-f" in options:
-            lines += [f"Job Id: {row['JobId']}", f"    job_state = {state}"]
+            lines += [f"Job Id: {row['JobIdRaw']}", f"    job_state = {state}"]
             lines += [f"    {name} = {value_of(row, field, 'hours')}" for name, field in _OF_QSTAT.items()]
         else:
             used = value_of(row, "RunTime", "hours")
-            lines.append(f"{row['JobId']} {row['JobName']} {row['UserId']} {used} {state} {row['Partition']}")
+            lines.append(f"{row['JobIdRaw']} {row['JobName']} {row['UserId']} {used} {state} {row['Partition']}")
     return "".join(f"{line}\n" for line in lines), shown
 
 
-REPORTS = {"scontrol": scontrol, "squeue": squeue, "sacct": sacct, "sstat": sacct, "qstat": qstat}
+REPORTS = {"scontrol": scontrol, "squeue": squeue, "sacct": sacct, "sstat": sstat, "qstat": qstat}

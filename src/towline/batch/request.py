@@ -16,6 +16,23 @@ class CannotTake(ValueError):
 
 
 @dataclass
+class Hardware:
+    """What a script says of its nodes themselves. Its sizes may follow from that."""
+
+    sockets: int = 0
+    cores_per_socket: int = 0
+    threads_per_core: int = 0
+    is_for_one_node: bool = False  # these three count even without a number of nodes
+    least_cores: int = 0
+    named_nodes: int = 0
+    nodes_file: str = ""  # which names them
+    is_whole: bool = False  # it counts on all cores of a node, however many those are
+    threads: int = 0  # PBS's `ompthreads`, or what PBS takes for it
+    has_tasks: bool = True  # False for a chunk of PBS's that gives only cores
+    told: Literal["", "node", "slots"] = ""  # what Towline's own options have given the size of
+
+
+@dataclass
 class Component:
     """Nodes that are alike. Only a heterogeneous job has several. None: the script does not say."""
 
@@ -27,6 +44,15 @@ class Component:
     node_bytes: int | None = None  # at most one of these three is set. 0: whatever the node has
     core_bytes: int | None = None
     total_bytes: int | None = None
+    hardware: Hardware = field(default_factory=Hardware)
+
+    @property
+    def has_size(self) -> bool:
+        return bool(self.nodes or self.tasks or self.tasks_per_node)
+
+    @property
+    def has_memory(self) -> bool:
+        return (self.node_bytes, self.core_bytes, self.total_bytes) != (None, None, None)
 
     def set_memory(self, name: str, size_bytes: int) -> None:
         self.node_bytes = self.core_bytes = self.total_bytes = None
@@ -45,6 +71,7 @@ class Reading(NamedTuple):
 class Request:
     queue: Queue
     components: list[Component] = field(default_factory=lambda: [Component()])
+    current: int = -1  # the component to which options go
     name: str = ""
     array: str = ""
     in_turn: bool = False  # as in `QueueJob`
@@ -63,12 +90,13 @@ class Request:
     shell: str = ""
     umask: int | None = None
     variables: dict[str, str] = field(default_factory=dict)  # by which the queue repeats what it was asked
+    implied: dict[str, str] = field(default_factory=dict)  # as in `QueueJob`
     switches: dict[str, str] = field(default_factory=dict)  # what matters only to `sbatch` itself, such as --wrap
     readings: list[Reading] = field(default_factory=list)
 
     @property
     def part(self) -> Component:
-        return self.components[-1]
+        return self.components[self.current]
 
 
 class Option(NamedTuple):

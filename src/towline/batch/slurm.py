@@ -18,6 +18,7 @@ from towline.batch.request import (
     unused,
 )
 from towline.protocol.queue_job import EarlySignal
+from towline.protocol.queue_nodes import hosts_in
 
 NO_GPUS = "asks for GPUs, and Towline cannot checkpoint those"
 PLACES, MAILS = "Towline chooses where and when the job runs", "Towline sends no mail"
@@ -34,6 +35,57 @@ def _set_nodes(request: Request, text: str) -> None:
 
 def _counts(name: str) -> Option:
     return Option(lambda request, text: setattr(request.part, name, count(text)))
+
+
+def _hardware(name: str, variables: str = "") -> Option:
+    def apply(request: Request, text: str) -> None:
+        setattr(request.part.hardware, name, 0 if text == "*" else count(text.partition("-")[0]))
+        request.variables |= dict.fromkeys(variables.split(), text)
+
+    return Option(apply)
+
+
+def _set_node_info(request: Request, text: str) -> None:
+    for name, each in zip(("sockets", "cores_per_socket", "threads_per_core"), text.split(":", 2), strict=False):
+        _hardware(name).apply(request, each or "*")
+    request.part.hardware.is_for_one_node = True
+    if threads := request.part.hardware.threads_per_core:
+        request.implied["SLURM_THREADS_PER_CORE"] = str(threads)
+
+
+def _set_hint(request: Request, text: str) -> str:
+    request.implied["SLURM_HINT"] = text
+    if text == "multithread":
+        request.implied["SLURM_NTASKS_PER_CORE"] = "65535"  # Slurm's mark for no limit
+    else:
+        request.part.hardware.threads_per_core, request.implied["SLURM_THREADS_PER_CORE"] = 1, "1"
+    return _TUNES
+
+
+def _set_exclusive(request: Request, text: str) -> str | None:
+    """With `user` or `mcs`, the job has only the cores that it asks for."""
+    request.part.hardware.is_whole |= (is_whole := text.lower() not in ("user", "mcs"))
+    return None if is_whole else PLACES
+
+
+def _set_tasks_per_socket(request: Request, text: str) -> None:
+    request.part.hardware.is_whole, request.variables["SLURM_NTASKS_PER_SOCKET"] = True, text
+
+
+def _set_nodes_file(request: Request, text: str) -> str:
+    request.part.hardware.nodes_file = text
+    return PLACES
+
+
+def _name_nodes(request: Request, text: str) -> str:
+    """Only their number counts."""
+    if "/" in text:
+        return _set_nodes_file(request, text)
+    try:
+        request.part.hardware.named_nodes = len(set(hosts_in(text)))
+    except ValueError as error:
+        raise CannotTake(f"cannot be used: {error}") from None
+    return PLACES
 
 
 def _memory(name: str) -> Option:
@@ -71,6 +123,11 @@ def _set_signal(request: Request, text: str) -> None:
         raise CannotTake("needs a signal and seconds, as in B:USR1@300")
     to_script = "B" in (found[1] or "").upper()
     request.signal = EarlySignal(number=signal_number(found[2]), ahead_s=float(found[3] or 60), to_script=to_script)
+
+
+def _set_dependencies(request: Request, text: str) -> None:
+    add_dependencies(request, text)
+    request.implied["SLURM_JOB_DEPENDENCY"] = text
 
 
 def _set_export(request: Request, text: str) -> None:
@@ -111,13 +168,23 @@ OPTIONS = table(
         "-n --ntasks": _counts("tasks"),
         "--ntasks-per-node --tasks-per-node": _counts("tasks_per_node"),
         "-c --cpus-per-task": _counts("cores_per_task"),
+        "--sockets-per-node": _hardware("sockets"),
+        "--cores-per-socket": _hardware("cores_per_socket"),
+        "--threads-per-core": _hardware("threads_per_core", "SLURM_THREADS_PER_CORE"),
+        "-B --extra-node-info": Option(_set_node_info),
+        "--hint": Option(_set_hint),
+        "--mincpus": _hardware("least_cores"),
+        "--ntasks-per-socket": Option(_set_tasks_per_socket),
+        "--exclusive": Option(_set_exclusive, "optional"),
+        "-w --nodelist": Option(_name_nodes),
+        "-F --nodefile": Option(_set_nodes_file),
         "--mem": _memory("node_bytes"),
         "--mem-per-cpu": _memory("core_bytes"),
         "-J --job-name": sets("name"),
         "-a --array": Option(set_array),
         "-t --time": Option(_set_time),
         "--signal": Option(_set_signal),
-        "-d --dependency": Option(add_dependencies),
+        "-d --dependency": Option(_set_dependencies),
         "--export": Option(_set_export),
         "-o --output": sets("output"),
         "-e --error": sets("error"),
@@ -136,10 +203,9 @@ OPTIONS = table(
         "--reservation": unused(PLACES, variables="SLURM_JOB_RESERVATION"),
         "-M --clusters --cluster": unused(PLACES, variables="SLURM_CLUSTER_NAME"),
         "-A --account": unused("the sites' pilots have their own accounts", variables="SLURM_JOB_ACCOUNT"),
-        "-C --constraint --prefer --cluster-constraint --batch -w --nodelist -F --nodefile -x --exclude --switches"
-        " -L --licenses --tmp --mincpus --sockets-per-node --cores-per-socket -B --extra-node-info --priority"
+        "-C --constraint --prefer --cluster-constraint --batch -x --exclude --switches -L --licenses --tmp --priority"
         " --time-min --deadline --delay-boot --wait-all-nodes --segment": unused(PLACES),
-        "--exclusive --nice": unused(PLACES, "optional"),
+        "--nice": unused(PLACES, "optional"),
         "--contiguous -s --oversubscribe --spread-job --use-min-nodes --reboot": unused(PLACES, "none"),
         "--gres": Option(_check_resources),
         "-b --begin": Option(_check_begin),
@@ -148,10 +214,8 @@ OPTIONS = table(
         "-k --no-kill": unused(RESUMES, "optional"),
         "--kill-on-invalid-dep": unused("a job whose dependency cannot be met always fails"),
         "--ntasks-per-core": unused(_TUNES, variables="SLURM_NTASKS_PER_CORE"),
-        "--ntasks-per-socket": unused(_TUNES, variables="SLURM_NTASKS_PER_SOCKET"),
-        "--threads-per-core": unused(_TUNES, variables="SLURM_THREADS_PER_CORE"),
         "-m --distribution": unused("it is left to srun", variables="SLURM_DISTRIBUTION"),
-        "--hint --mem-bind --cpu-freq --network --power --profile --acctg-freq -S --core-spec --thread-spec --comment"
+        "--mem-bind --cpu-freq --network --power --profile --acctg-freq -S --core-spec --thread-spec --comment"
         " --wckey --mcs-label --extra --gres-flags": unused(_TUNES),
         "--get-user-env --propagate": unused("your variables and limits go with the job", "optional"),
         "-G --gpus --gpus-per-node --gpus-per-task --gpus-per-socket --gpu-bind --gpu-freq --cpus-per-gpu --mem-per-gpu"
@@ -176,5 +240,7 @@ VARIABLES = {
         "MEM_PER_NODE": "mem",
         "MEM_PER_CPU": "mem-per-cpu",
         "INPUT": "input",
+        "EXCLUSIVE": "exclusive",
+        "HINT": "hint",
     }.items()
 }

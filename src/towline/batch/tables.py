@@ -9,9 +9,13 @@ from towline.protocol.base import Refusal
 
 T = TypeVar("T")
 Row = dict[str, str]  # one job, by the names that `scontrol show job` uses
+UNKNOWN_STEP = "unknown step"  # in a job's row that stands for a step of which there is no record
+# Among the options of `squeue`, before the name of one that only a variable gives.
+STANDING = "standing "
 
 _OTHER_NAMES = {
-    "JobId": "i A jobidraw jobarrayid",
+    "JobId": "i jobarrayid",
+    "JobIdRaw": "A",
     "ArrayJobId": "F",
     "ArrayTaskId": "K",
     "JobName": "j name",
@@ -36,8 +40,8 @@ _OTHER_NAMES = {
     "NumTasks": "ntasks",
     "Command": "o",
     "WorkDir": "Z",
-    "ExitCode": "exit_code derivedexitcode",
-    **dict.fromkeys(("StdOut", "StdErr", "Restarts", "BatchFlag"), ""),
+    "ExitCode": "exit_code",
+    **dict.fromkeys(("StdOut", "StdErr", "Restarts", "BatchFlag", "DerivedExitCode"), ""),
 }
 _FIELDS = {other: name for name, others in _OTHER_NAMES.items() for other in (name.lower(), *others.split())}
 _DURATIONS = ("RunTime", "TimeLimit", "TimeLeft")  # in a row, these are seconds
@@ -52,7 +56,7 @@ _OTHER_STATES = re.compile(
 _SQUEUE_HEADINGS = {"JobName": "NAME", "UserId": "USER", "JobState": "STATE", "StateCompact": "ST", "RunTime": "TIME"}
 _SQUEUE_HEADINGS |= {"ReasonList": "NODELIST(REASON)", "NumNodes": "NODES", "NumCPUs": "CPUS", "NumTasks": "TASKS"}
 _SQUEUE_HEADINGS |= {name: name.upper() for name in ("JobId", "NodeList", "StdOut", "StdErr")}
-_SQUEUE_HEADINGS |= {"BatchHost": "EXEC_HOST"}
+_SQUEUE_HEADINGS |= {"BatchHost": "EXEC_HOST", "JobIdRaw": "JOBID"}
 _SQUEUE_FILTERS = {"--states": "SQUEUE_STATES", "--name": "SQUEUE_NAMES", "--user": "SQUEUE_USERS"}
 _SQUEUE_FILTERS |= {"--partition": "SQUEUE_PARTITION", "--account": "SQUEUE_ACCOUNT"}
 _SQUEUE_LAYOUTS = {"--format": "SQUEUE_FORMAT", "--Format": "SQUEUE_FORMAT2"}
@@ -73,7 +77,7 @@ def _name_of(field: str) -> str | None:
 def value_of(row: Row, field: str, style: Literal["long", "short", "hours"] = "long") -> str:
     """Empty for a field that the row lacks."""
     name = _name_of(field) or field
-    if name not in _DURATIONS or not row[name].isdecimal():
+    if name not in _DURATIONS or not row.get(name, "").isdecimal():
         return row.get(name, "")
     hours, seconds = divmod(int(row[name]), 3600)
     rest = f"{seconds // 60:02}:{seconds % 60:02}"
@@ -129,12 +133,15 @@ def squeue_options(words: Sequence[str], env: Mapping[str, str]) -> tuple[dict[s
     has_layout = not options.keys().isdisjoint(("--format", "--Format", "--long", "--start"))
     variables = _SQUEUE_FILTERS if has_layout else _SQUEUE_FILTERS | _SQUEUE_LAYOUTS
     defaults = {option: env[name] for option, name in variables.items() if env.get(name)}
+    defaults |= {STANDING + option: "" for option in defaults.keys() - options.keys()}
     return defaults | options | ({} if has_layout else {_STANDING_LAYOUT: ""}), operands
 
 
 def squeue_table(options: Mapping[str, str], rows: Sequence[Row]) -> str:
     usual = "%.8T %.10M %.9l" if "--long" in options else "%.2t %.10M"
     layout = options.get("--format", f"%.18i %.9P %.8j %.8u {usual} %.6D %R")
+    if layout == "%all":
+        layout = "|".join(f"%{field}" for field in sorted(_FIELDS, key=str.swapcase) if len(field) == 1)
     if "--Format" in options:
         column = r"(\w+)(?::(\.?[0-9]*)([^,]*))?,?"
         layout = re.sub(
@@ -147,7 +154,7 @@ def squeue_table(options: Mapping[str, str], rows: Sequence[Row]) -> str:
                 return "N/A"
             raise Refusal(f"Towline's squeue does not know the field {field}")
         if row:
-            return value_of(row, field, "short")
+            return value_of(row, "JobIdRaw" if field.lower() == "jobid" else field, "short")
         return _SQUEUE_HEADINGS.get(name) or re.sub("(?<=[a-z])(?=[A-Z])", "_", name).upper()
 
     heading = laid_out(layout, [None], cell)
@@ -168,7 +175,7 @@ def sacct_options(words: Sequence[str], env: Mapping[str, str]) -> tuple[dict[st
 
 
 def sacct_table(options: Mapping[str, str], rows: Sequence[Row]) -> str:
-    """It has no lines for steps, and so no figures of use, such as MaxRSS."""
+    """It has no figures of use, such as MaxRSS."""
     usual = (
         "JobID,State,ExitCode" if "--brief" in options else "JobID,JobName,Partition,Account,AllocCPUS,State,ExitCode"
     )
@@ -179,6 +186,11 @@ def sacct_table(options: Mapping[str, str], rows: Sequence[Row]) -> str:
     ]
 
     def cell(row: Row, heading: str) -> str:
+        if UNKNOWN_STEP in row and heading in ("State", "ExitCode"):
+            raise Refusal(
+                f"how step {row[UNKNOWN_STEP]} ended is not known, since Towline lists only the latest steps of srun."
+                " Take the launcher's own status, as with `wait $!`"
+            )
         value = row["RunTime"] if heading == "ElapsedRaw" else value_of(row, heading)
         return "" if value == "(null)" else value
 

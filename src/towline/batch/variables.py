@@ -25,6 +25,7 @@ def script_variables(
     """`env` has the script's other variables, and `host` is the submitter's."""
     variables = _slurms(spec, queue, job, env, now_at) if queue.queue == "slurm" else _pbs(spec, queue, job, env)
     variables["SLURM_SUBMIT_HOST" if queue.queue == "slurm" else "PBS_O_HOST"] = host
+    variables |= queue.implied
     return {name: str(value) for name, value in variables.items() if value is not None} | queue.variables
 
 
@@ -72,11 +73,19 @@ def _pbs(spec: JobSpec, queue: QueueJob, job: JobId, env: Mapping[str, str]) -> 
         "PBS_NUM_NODES": len(nodes),
         "PBS_NUM_PPN": len(nodes[0].slots),
         "PBS_WALLTIME": spec.time_s and int(spec.time_s),
-        "NCPUS": nodes[0].cores,
+        "NCPUS": scripts_threads(spec) or nodes[0].cores,
     }
     if spec.member is not None:
         variables |= {"PBS_ARRAY_ID": queue.array_id, "PBS_ARRAY_INDEX": spec.member, "PBS_ARRAYID": spec.member}
     return variables
+
+
+def scripts_threads(spec: JobSpec) -> int:
+    """As PBS gives them, unless Towline's options have changed the node. 0 if the directives do not say."""
+    if not (spec.queue and spec.queue.threads):
+        return 0
+    node = nodes_of(spec)[0]
+    return max(node.cores_per_slot, min(spec.queue.threads, node.cores))
 
 
 def known_id(spec: JobSpec, job: JobId, level: int) -> str:

@@ -17,7 +17,7 @@ from towline.batch.directives import (
     refuse_other_queues,
 )
 from towline.batch.own_options import likeness_of, override, own_lines, settled_by
-from towline.batch.plan import programs_for, queue_job, widest_step
+from towline.batch.plan import node_size, programs_for, queue_job, refuse_unknown_ranks
 from towline.batch.request import Request, take_options
 from towline.batch.shells import interpreter_of, is_login
 from towline.batch.variables import names_in_folders
@@ -81,12 +81,16 @@ class BatchScript:
         return text
 
     def sized(self, script: Program) -> list[Program]:
-        return programs_for(self.request, script, widest_step(self.text)) if self.request else [script]
+        if not self.request:
+            return [script]
+        programs = programs_for(self.request, script, self.text)
+        refuse_unknown_ranks(self.name, self.text, node_size(self.request), programs[0])
+        return programs
 
     def queue_job(self, directory: Path, writable: Collection[str], modules_home: str) -> QueueJob | None:
         if not self.request:
             return None
-        queue = queue_job(self.request, self.members, str(directory))
+        queue = queue_job(self.request, self.members, str(directory), self.text)
         queue.modules_home, writable = modules_home, list(map(os.path.realpath, writable))
         queue.names_in_folders = names_in_folders(self.request, self.members)
         queue.command = os.path.normpath(directory / self.name)
@@ -101,13 +105,18 @@ class BatchScript:
         return queue
 
 
+def _call_of(job: Job) -> Request:
+    call = Request("slurm")
+    take_options(call, OPTIONS["slurm"], [*job.sbatch_options] if isinstance(job, SbatchJob) else [])
+    return call
+
+
 def with_own_directives(job: Job) -> Job:
     """A checked copy in which `batch` is decided, and the script's #TOWLINE lines have been read."""
     job = job.checked()
     path = job.script_path
     own = own_lines(directives_in(read_script(path))) if path else []
-    call = Request("slurm")
-    take_options(call, OPTIONS["slurm"], [*job.sbatch_options] if isinstance(job, SbatchJob) else [])
+    call = _call_of(job)
     job.batch = job.is_batch
     if job.batch and job.programs:
         [only], job.programs = job.programs, []
@@ -149,7 +158,7 @@ def read_batch_script(job: Job) -> tuple[Job, BatchScript | None]:
         return job, BatchScript(name, text, None, likeness_of(name, text, directives, Request("slurm")), lines, given)
     if queue == "slurm" and not text.startswith("#!"):
         raise Refusal(f"{name} does not start with a line such as #!/bin/sh")
-    request = read_directives(name, directives, queue, os.environ)
+    request = read_directives(name, directives, queue, os.environ, _call_of(job))
     likeness = likeness_of(name, text, directives, request)
     if isinstance(job, SbatchJob):
         take_options(request, OPTIONS[queue], [*job.sbatch_options])

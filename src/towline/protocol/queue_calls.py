@@ -17,6 +17,7 @@ from towline.protocol.jobs import JobSpec
 from towline.protocol.queue_job import EarlySignal
 
 CALLER = "caller"  # stands for the calling job in `follows`, since a rerun has another id
+MOST_LISTED_STEPS = 400  # their lines must fit in one answer of `sacct`
 MOST_CALLS, MOST_CALLS_BYTES = 999, 256 << 10  # of one job, when packed
 _CALLS_COMPARED = 8  # a driver may alternate between a few scripts
 _FIRST_ALIAS = 10**9
@@ -41,6 +42,16 @@ class Withdrawal(NamedTuple):
     members: list[int]  # empty: all
 
 
+class SrunStep(Record, array_like=True):
+    """What `sacct` says of it."""
+
+    name: bytes
+    ranks: int
+    began_s: float  # these two are values of `ScriptState.ran_s`
+    ended_s: float | None = None
+    status: int | None = None
+
+
 class ScriptState(Record, omit_defaults=True):
     id: str  # the job's, as its script knows it
     ran_s: float = 0.0
@@ -49,6 +60,19 @@ class ScriptState(Record, omit_defaults=True):
     calls: list[bytes] = []  # see `pack`
     submitted_bytes: int = 0  # the size of those calls' specs
     polls: int = 0  # how often it has asked about the jobs that it submitted, since the last call
+    steps: dict[int, SrunStep] = {}  # by Slurm's number: the latest ones, and the latest that have failed
+    worst_status: int = 0  # of all of them
+
+    def note_step(self, number: int, name: bytes, ranks: int) -> None:
+        self.steps[number] = SrunStep(name[:64], ranks, self.ran_s)
+        if len(self.steps) > MOST_LISTED_STEPS:
+            older = list(self.steps)[: MOST_LISTED_STEPS // 2]
+            del self.steps[next((each for each in older if self.steps[each].status == 0), older[0])]
+
+    def note_steps_end(self, number: int, status: int) -> None:
+        self.worst_status = max(self.worst_status, status)
+        if step := self.steps.get(number):
+            self.steps[number] = msgspec.structs.replace(step, ended_s=self.ran_s, status=status)
 
 
 _DECODER = msgspec.msgpack.Decoder[SubmitCall | Withdrawal](SubmitCall | Withdrawal)

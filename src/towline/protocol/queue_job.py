@@ -8,6 +8,13 @@ from towline.protocol.base import JobId, Record
 Queue = Literal["slurm", "pbs"]
 Ending = Literal["ok", "notok", "any"]  # as in the queues' afterok, afternotok and afterany
 SharedId = Literal["member", "array", "unclear"]
+# What is known of a node. "asked": the directives give its size. "open": they leave that to the centre, as `--nodes`
+# alone does. "told": they leave it so, and the user has given it. "cores open": they give its tasks, but not its cores.
+NodeSize = Literal["asked", "open", "told", "cores open"]
+OPEN_SIZE_REMEDY = (
+    "The directives leave the size of a node to the centre, so give the job's slots with -n and their cores with"
+    " --cores-per-rank, or add --ntasks-per-node and --cpus-per-task to the directives"
+)
 
 
 def dependencies_of(named: Iterable[tuple[Sequence[JobId], Ending]]) -> tuple[dict[JobId, Ending], list[list[JobId]]]:
@@ -58,6 +65,10 @@ class QueueJob(Record, omit_defaults=True):
     copy: ScriptCopy | None = None  # if a user has submitted it. Otherwise see `script`
     own_directives: list[str] = []  # the text of each #TOWLINE line
     variables: dict[str, str] = {}  # those of the queue that the directives settle
+    implied: dict[str, str] = {}  # more of them, which follow from other options than their own
+    node_size: NodeSize = "asked"
+    threads: int = 0  # what PBS gives the script as OMP_NUM_THREADS and NCPUS
+    sets_threads: bool = False  # the script is seen to set OMP_NUM_THREADS itself
     # The script's files, with Slurm's patterns such as %j. `error` may equal `output`. Empty: there is no such file.
     output: str = ""
     error: str = ""

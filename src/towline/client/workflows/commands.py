@@ -50,6 +50,8 @@ def sacct(queue: Queue, words: Sequence[str]) -> Answer:
     if operands:
         raise Refusal(f"Unknown arguments: {operands[0]}")
     ids, states = _ids_in([options.get("--jobs", "")]), tables.states_in(options.get("--state", "all"))
+    for id in sorted(id for id in ids if parse_id(id).step.isdecimal()):
+        raise Refusal(f"only the job itself can ask about its step {id}. Let its script fail when the step does")
     since_at = _time_of(options.get("--starttime", "today")) if "--starttime" in options or not ids else 0.0
     until_at = _time_of(options.get("--endtime", "now"))
     entries = queue.poll(_chooser(ids, options), since_at)
@@ -141,6 +143,7 @@ def row_now(entry: Entry) -> Row:
     if row["TimeLimit"].isdecimal():
         row["TimeLeft"] = str(max(0, int(row["TimeLimit"]) - ran_s))
     return row | {
+        "JobIdRaw": entry.id if row["ArrayTaskId"].isdecimal() else row["JobId"],
         "JobState": entry.state,
         "StateCompact": tables.COMPACT_STATES[entry.state],
         "Reason": reason,
@@ -169,7 +172,10 @@ def _known(queue: Queue, ids: set[str]) -> None:
 def _chooser(ids: set[str], options: Mapping[str, str]) -> Callable[[Entry], bool]:
     """An array's id stands for all its members."""
     fields = {"--name": "JobName", "--partition": "Partition", "--account": "Account"}
-    allowed = {field: options[option].split(",") for option, field in fields.items() if option in options}
+    allowed = {field: set(options[option].split(",")) for option, field in fields.items() if option in options}
+    for option, unnamed in (("--partition", "towline"), ("--account", "(null)")):
+        if tables.STANDING + option in options:  # at the centre, a job that names none would have got the user's usual
+            allowed[fields[option]].add(unnamed)
     is_mine = "--user" not in options or {getpass.getuser(), str(os.getuid())} & set(options["--user"].split(","))
 
     by_job = defaultdict[str, list[QueueId]](list)
@@ -177,11 +183,15 @@ def _chooser(ids: set[str], options: Mapping[str, str]) -> Callable[[Entry], boo
         if not id.step:  # to cancel a step must not cancel its job
             by_job[id.job].append(id)
 
+    def own(row: Row, field: str) -> list[str]:
+        return row[field].split(",") if field == "Partition" else [row[field]]
+
     def is_wanted(entry: Entry) -> bool:
         array, task = entry.row["ArrayJobId"], entry.row["ArrayTaskId"]
         words, member = (entry.id, array, first_members_id(entry.id)), int(task) if task.isdecimal() else None
         is_named = not ids or any(id.names(entry.id, array, member) for word in words for id in by_job.get(word, ()))
-        return bool(is_mine) and is_named and all(entry.row[field] in values for field, values in allowed.items())
+        is_allowed = all(values.intersection(own(entry.row, field)) for field, values in allowed.items())
+        return bool(is_mine) and is_named and is_allowed
 
     return is_wanted
 

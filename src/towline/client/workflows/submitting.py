@@ -47,7 +47,7 @@ def read_call(words: Sequence[str], own_options: Sequence[str], deployment: Depl
     name, *arguments = operands or ["wrap" if "wrap" in given.switches else "sbatch"]
     text = wrapped(given, operands, words) or _read(name if operands else _STDIN)
     _check(name, text)
-    request, _ = sbatch_options(options, read_directives(name, list(directives_in(text)), "slurm", os.environ))
+    request, _ = sbatch_options(options, read_directives(name, list(directives_in(text)), "slurm", os.environ, given))
     with tempfile.TemporaryDirectory(prefix="towline-script-") as spool:
         if not (operands and name != _STDIN and (script := Path(_absolute(name))).is_file()):
             (script := Path(spool, os.path.basename(name))).write_bytes(os.fsencode(text))

@@ -111,6 +111,10 @@ def _comparable(spec: JobSpec) -> JobSpec:
             shared_id=None,
             one_must_fail=[],
             names_in_folders=[],
+            implied={},
+            node_size="asked",
+            threads=0,
+            sets_threads=False,
         )
         spec.queue.callers_limits = {}  # no user's key has any, and a fingerprint can hold only keys that are text
         spec.queue.in_turn = False

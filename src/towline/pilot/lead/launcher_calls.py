@@ -32,6 +32,7 @@ class PendingCall(Record):
             has_asked_for_nodes = any(program.slots_by_node for program in spec.programs)
             mpi: Mpi = "intel" if spec.built_with == "intel" else spec.mpi
             allocation = Allocation(spec.ranks, mpi, nodes_of(spec), has_asked_for_nodes, self.step_id, files)
+            allocation.is_size_open = bool(spec.queue and spec.queue.node_size == "open")
             return read_request(argv, self.call.env, self.call.directory, allocation)
         except NeedsFile as need:
             self.reading = os.fsencode(need.path)

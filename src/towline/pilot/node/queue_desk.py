@@ -17,7 +17,7 @@ import msgspec
 
 from towline.batch.dates import DATE_FIELDS, LOCAL_TIME_FORMAT, date_text, read_local_time
 from towline.batch.next_jobs import NEVER_STARTS, Caller, next_job, operands_of, wrapped
-from towline.batch.reports import REPORTS, read_options, row_of
+from towline.batch.reports import REPORTS, read_options, row_of, steps_row
 from towline.batch.request import CannotTake
 from towline.batch.slurm import signal_number
 from towline.batch.variables import known_id, user_of
@@ -92,7 +92,8 @@ class QueueDesk:
         tasks.start(accept()).add_done_callback(lambda _: listener.close())
 
     def frozen(self) -> ScriptState:
-        return msgspec.structs.replace(self.state, signals=[*self.state.signals], calls=[*self.state.calls])
+        state = self.state
+        return msgspec.structs.replace(state, signals=[*state.signals], calls=[*state.calls], steps={**state.steps})
 
     async def _serve(self, caller: socket.socket, first_variables: Callable[[int], Mapping[str, str] | None]) -> None:
         loop = asyncio.get_running_loop()
@@ -114,6 +115,7 @@ class QueueDesk:
                     self._submitter,
                     int(procfs.table(pid, "status")[b"Umask"], 8),
                     read_limits(pid)[0],
+                    self._context.launch.level,
                 )
                 command = self._answer(argv[0], argv[1:], described, is_rank=first is None)
                 if len(answer := os.fsencode("\0".join([*command, ""]))) > _ANSWER_BYTES:
@@ -140,6 +142,7 @@ class QueueDesk:
         times, words = (words[1], words[2:]) if words[:1] == [_WITH_TIMES] and words[1:] else (None, words)
         state, user = self.state, user_of(env)
         rows = [row_of(self._spec, state.id, user, state.ran_s, time.time())]
+        rows[0]["DerivedExitCode"] = f"{state.worst_status}:0"
         submitted, withdrawn = submissions_in(state.calls)
         for index, call in submitted.items():
             rows.append(row_of(call.spec, call.alias, user, None, 0.0) | (_CANCELLED if index in withdrawn else {}))
@@ -148,11 +151,13 @@ class QueueDesk:
         instants = {field: rows[0][field] for field in DATE_FIELDS if rows[0][field].isdecimal()}
         if times is not None:
             rows[0] |= _dates(list(instants), times, env)
+        if name == "sacct":
+            rows[1:1] = [steps_row(rows[0], number, step, state.ran_s) for number, step in sorted(state.steps.items())]
         text, shown = REPORTS[name](words, env, rows)
         if times is None and text != REPORTS[name](words, env, [rows[0] | dict.fromkeys(instants, ""), *rows[1:]])[0]:
             asked = " ".join([str(int(time.time())), *instants.values()])
             return ["/bin/sh", "-c", _READ_TIMES, f"{RUN_PATH}/launchers/{name}", asked, *words]
-        state.polls += any(row is not rows[0] for row in shown)
+        state.polls += any(row is not rows[0] and "Step" not in row for row in shown)
         if state.polls > _MOST_POLLS:
             raise Refusal(f"it keeps asking about a job that it has submitted, and {NEVER_STARTS}")
         return _printing(text)

@@ -4,6 +4,7 @@ import os
 from collections.abc import Sequence
 from pathlib import Path
 
+from towline.batch.variables import scripts_threads
 from towline.pilot.contracts import RankSetup
 from towline.pilot.fabric.other_mpis import adapted, open_mpis_ranks
 from towline.pilot.node.environment import SCRIPTS_THREADS
@@ -28,6 +29,10 @@ def launched_environment(
     env = {name: value for name, value in env.items() if name not in _OF_THE_LAUNCHER}
     # Left unset, the number of threads would follow the node, and with it the program's rounding.
     env.setdefault("OMP_NUM_THREADS", str(step.request.layout_of(rank).threads))
+    if _has_the_queues_threads(spec, step, rank, env):  # those of a whole chunk, which the ranks must share
+        cores = sum(program.ranks * size.cores for program, size in zip(spec.programs, spec.sizes, strict=True))
+        shared = min(scripts_threads(spec), cores // step.ranks)
+        env["OMP_NUM_THREADS"] = str(max(spec.size_at(step.slot_of(rank)).cores, shared * (len(spec.programs) == 1)))
     setups = [adapted(setup, spec.mpi) for setup in setups]
     for setup in setups:
         env |= {name: value for name, value in setup.env.items() if name not in _THE_SCRIPTS_CHOICE or name not in env}
@@ -45,3 +50,11 @@ def launched_environment(
     if step.request.launcher == "srun" or "SLURM_PROCID" in env:
         env |= places.variables(rank, describes_size=step.request.describes_size)
     return env | {"TOWLINE_HOST": places.host_name(rank)}
+
+
+def _has_the_queues_threads(spec: JobSpec, step: Step, rank: int, env: dict[str, str]) -> bool:
+    assert step.request
+    if not spec.queue or not spec.queue.threads or spec.queue.sets_threads or "OMP_NUM_THREADS" in spec.env:
+        return False
+    is_in_flags = b"OMP_NUM_THREADS" in step.request.programs[step.program_index(rank)].env
+    return not is_in_flags and env["OMP_NUM_THREADS"] == str(scripts_threads(spec))

@@ -10,6 +10,7 @@ from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 
 from towline.pilot.lead.launchers.mpiexec_flags import flags_of
+from towline.pilot.lead.launchers.mpiexec_variables import REFUSED_VARIABLES, defaults_of
 from towline.pilot.lead.launchers.options import (
     MOST_RANKS,
     Allocation,
@@ -28,18 +29,7 @@ from towline.pilot.lead.launchers.options import (
 from towline.protocol.jobs import Mpi
 from towline.protocol.steps import Layout, Span, StepProgram, StepRequest
 
-_REFUSED_VARIABLES = re.compile(
-    r"HYDRA_(ENV|CONFIG_FILE)"
-    r"|(OMPI_MCA_orte|PRTE_MCA_prte)_((tag|timestamp|xml)_output|output_filename|abort_on_non_zero_status|fork_agent)"
-)
 _OWN_COLLECTIVES = re.compile(r"tuned|basic|libnbc|^[^^]*(han|adapt)")  # they choose the order in which sums are made
-_HYDRAS_VARIABLES = {
-    "HYDRA_HOST_FILE": "host file",
-    "I_MPI_HYDRA_HOST_FILE": "host file",
-    "MPIEXEC_TIMEOUT": "timeout",
-    "I_MPI_MPIEXEC_TIMEOUT": "timeout",
-    "I_MPI_JOB_TIMEOUT": "timeout",
-}
 _TIMEOUT_STATUS = {"mpich": 255, "intel": 1, "openmpi4": 110, "openmpi5": 241}
 _OF_ONE_PROGRAM = ("ranks", "hosts", "directory", "path")
 _HYDRAS_FIELDS: dict[str, str | bytes] = {"r": b"%(rank)d", "p": b"%(node)d", "h": b"%(host)s", "g": "0", "%": "%"}
@@ -59,13 +49,13 @@ def read(request: StepRequest, words: list[str], env: Mapping[str, str], directo
     is_open_mpi = job.mpi.startswith("openmpi")
     parts = list(_parts(split_at_colons(words), flags_of(request.launcher, job.mpi), job))
     common, variables = Options(), _listed_variables(env) if is_open_mpi else {}
-    for name, option in _HYDRAS_VARIABLES.items():
-        if env.get(name) and (not is_open_mpi or name == "MPIEXEC_TIMEOUT"):
-            common[option] = Given(name, env[name])
     for part in parts:
         common.update({option: given for option, given in part.options.items() if _is_for_all(option, given)})
         variables |= part.global_env | _listed_variables(part.global_env)
-    refuse_variables(_REFUSED_VARIABLES, {**env, **variables})
+    flags = Options({option: given for part in parts for option, given in part.options.items()})
+    parameters = {name: value for name, value in variables.items() if "_MCA_" in name}
+    refuse_variables(REFUSED_VARIABLES, {**env, **variables})
+    common = Options(defaults_of(request.launcher, job.mpi, {**env, **parameters}, flags) | common)
     variables |= parts[0].env if job.mpi == "openmpi5" else {}
     if job.mpi == "intel" and "directory" in parts[0].options:
         common.setdefault("every directory", parts[0].options["directory"])
@@ -143,7 +133,9 @@ def _layout(options: Options, first_rank: int, job: Allocation) -> Layout:
     by_hardware = by_hardware or options.get("cores")
     if by_hardware and not (ranks or per_node):
         raise CannotHonour(f"needs -n beside {by_hardware.flag}, since a job's nodes have no fixed hardware")
-    hosts = _hosts(options, job)
+    hosts = _hosts(options, job, has_count=bool(ranks or per_node))
+    if not (ranks or per_node or hosts):
+        job.require_node_size()
     if not job.has_asked_for_nodes and not hosts:
         if per_node and not ranks and job.slots % per_node:
             raise CannotHonour("needs -n beside its ranks for each node, since the job has asked for no nodes")
@@ -154,7 +146,8 @@ def _layout(options: Options, first_rank: int, job: Allocation) -> Layout:
         places = [(node, per_node) for node in dict(places)]
     room = Given("the slots of all hosts", str(sum(count for _, count in places))).number(most=16 * MOST_RANKS)
     layout = Layout(ranks=ranks or room, among=[(first_node, len(job.nodes))], packs=True, threads=_threads(options))
-    if job.has_asked_for_nodes and (hosts or per_node):
+    if job.has_asked_for_nodes and (hosts or per_node or "offset" in options):
+        first_rank += options.number("offset", 0)
         in_turn = itertools.cycle(node for node, count in places for _ in range(count))
         layout.node_of_ranks = list(itertools.islice(in_turn, first_rank % room, first_rank % room + layout.ranks))
     elif options.text("mapping").lower().startswith("node"):
@@ -169,7 +162,7 @@ def _threads(options: Options) -> int:
     return options.number("depth") or options.number("cores")
 
 
-def _hosts(options: Options, job: Allocation) -> list[tuple[int, int]]:
+def _hosts(options: Options, job: Allocation, *, has_count: bool) -> list[tuple[int, int]]:
     """Each node that is named, with its number of slots."""
     is_file, hosts = "hosts" not in options, []
     if not (given := options.get("hosts") or options.get("host file")):
@@ -184,6 +177,8 @@ def _hosts(options: Options, job: Allocation) -> list[tuple[int, int]]:
         elif not count and is_file and job.mpi.startswith("openmpi") and times[line] == 1:
             if name != job.nodes[node].name and job.nodes[node].name in times:
                 continue  # the line that names the node itself gives all of its slots
+            if not has_count:
+                job.require_node_size()
             count = str(len(job.nodes[node].slots))
         hosts.append((node, Given(f"the slots of {name}", count.partition(":")[0] or "1").number()))
     return hosts

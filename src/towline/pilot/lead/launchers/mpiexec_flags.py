@@ -68,7 +68,7 @@ _BY_NAME = {
             "b bypass-app-transfer B batch-args q quiet ss T sync-output": Flag(HINT, 0),
         }
     ),
-    "ibrun": table({"n np": Flag("ranks"), "o": Flag(HINT)}),
+    "ibrun": table({"n np": Flag("ranks"), "o": Flag("offset")}),
 }
 
 

@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from towline.protocol.jobs import Mpi
+from towline.protocol.queue_job import OPEN_SIZE_REMEDY
 from towline.protocol.queue_nodes import QueueNode
 from towline.protocol.spawned import FIRST_SPAWNED_ID, SPAWNS_PER_RANK
 
@@ -42,9 +43,15 @@ class Allocation:
     has_asked_for_nodes: bool = False  # if not, a script's idea of them is a guess, and gives way to the job's slots
     step_id: int = 0  # as Slurm counts
     files: Mapping[str, bytes] = field(default_factory=dict)  # by the names that the command line gives them
+    is_size_open: bool = False  # the real nodes would have as many slots as the centre's have cores
 
     def __post_init__(self) -> None:
         self.nodes = self.nodes or [QueueNode(range(self.slots))]
+
+    def require_node_size(self) -> None:
+        """For a step that would fill its nodes."""
+        if self.is_size_open:
+            raise CannotHonour(f"was given no number of ranks. {OPEN_SIZE_REMEDY}")
 
     def lines_of(self, path: str) -> list[str]:
         """Without comment lines and empty ones. A backslash joins two lines."""

@@ -47,6 +47,10 @@ FLAGS = table(
         "-t --time": Flag("time"),
         "--gres -G --gpus --gpus-per-node --gpus-per-task": Flag("devices"),
         "--ntasks-per-socket": Flag("per socket"),
+        "--sockets-per-node": Flag("sockets"),
+        "--cores-per-socket": Flag("socket's cores"),
+        "--threads-per-core": Flag("core's threads"),
+        "-B --extra-node-info": Flag("hardware"),
         "--multi-prog": Flag("multi-prog", 0),
         "-l --label": Flag("label", 0),
         "-K --kill-on-bad-exit": Flag("kill", 0),
@@ -54,8 +58,8 @@ FLAGS = table(
         "-O --overcommit": Flag("overcommit", 0),
         "-E --preserve-env": Flag("preserve", 0),
         # Binding, networks and memory, which the job has as a whole.
-        "--cpu-bind --cpu_bind --mem-bind --mem_bind --hint --cpu-freq --threads-per-core --ntasks-per-core -B"
-        " --extra-node-info --sockets-per-node --cores-per-socket -S --core-spec --thread-spec --mincpus --mpi"
+        "--cpu-bind --cpu_bind --mem-bind --mem_bind --hint --cpu-freq --ntasks-per-core"
+        " -S --core-spec --thread-spec --mincpus --mpi"
         " --network --switches --mem --mem-per-cpu --tmp --gres-flags --bcast-exclude -T --threads": Flag(HINT),
         # What only a queue looks at.
         "-p --partition -A --account -q --qos -C --constraint --prefer --reservation --time-min --comment"
@@ -189,8 +193,12 @@ def _layout(options: Options, given: Options, component: int, job: Allocation) -
     if not layout.ranks:
         if "per socket" in options and not per_node:
             raise CannotHonour("needs -n beside --ntasks-per-socket, since a job's nodes have no fixed sockets")
-        is_by_node = job.has_asked_for_nodes or "nodes" in given
+        per_node = per_node or _by_hardware(options)
+        is_by_node = job.has_asked_for_nodes or "nodes" in given or _by_hardware(options)
         layout.ranks = max(1, most_nodes * (per_node or 1)) if is_by_node else job.slots
+        if layout.cores and not per_node:  # it starts as many as fit
+            job.require_node_size()
+            layout.ranks = sum(job.nodes[node].cores // layout.cores for node in among[:most_nodes]) or 1
     layout.required = list(dict.fromkeys(listed))[: min(most_nodes, layout.ranks)]
     if job.has_asked_for_nodes:
         layout.least_nodes, layout.most_nodes = min(counts[0], layout.ranks) if "nodes" in given else 1, most_nodes
@@ -199,6 +207,14 @@ def _layout(options: Options, given: Options, component: int, job: Allocation) -
     if distribution.startswith(("cyclic", "plane")):
         layout.plane = Given("a plane", re.split("[:,]", distribution)[0].partition("=")[2] or "1").number()
     return layout
+
+
+def _by_hardware(options: Options) -> int:
+    """Without a number of ranks it multiplies sockets, cores and threads, if it has all three."""
+    given = [options[each] for each in ("sockets", "socket's cores", "core's threads") if each in options]
+    if "hardware" in options:
+        given = [Given("-B", each) for each in options.text("hardware").split(":") if each != "*"]
+    return math.prod(each.number() for each in given) if len(given) == 3 else 0
 
 
 def _programs(

@@ -1,0 +1,110 @@
+"""What a batch script's text shows of the sizes of its steps. A launcher checks again when it is called."""
+
+import re
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from towline.protocol.base import Refusal
+from towline.protocol.queue_commands import LAUNCHER
+from towline.protocol.queue_job import OPEN_SIZE_REMEDY
+
+_LAUNCH = re.compile(rf"\b(?P<name>{LAUNCHER.pattern})\b[\"']?(?=(?P<rest>[ \t].{{0,1000}}))")
+_BRACKETS = r"\((?:[^()]|\((?:[^()]|\((?:[^()]|\([^()]*+\))*+\))*+\))*+\)"
+_WORD = re.compile(rf"""(?:\${_BRACKETS}|`[^`]*+`|"[^"]*+"|'[^']*+'|[^\s;|&)#])++|[;|&)#]""")
+_SIZES = {
+    **dict.fromkeys(("n", "np", "ntasks"), "ranks"),
+    **dict.fromkeys(("ntasks-per-node", "tasks-per-node", "ppn", "perhost", "npernode", "N"), "per node"),
+}
+_OF_SRUN = _SIZES | {"N": "nodes", "nodes": "nodes", "c": "cores", "cpus-per-task": "cores"}
+_FLAG = re.compile(r"--?([A-Za-z][A-Za-z_-]*)=?(.*)")
+_WITHOUT_VALUE = re.compile(
+    r"[lKOuvQE]+|label|exact|exclusive|over\w+|unbuffered|verbose|kill-on-bad-exit|multi-prog|allow-run-as-root"
+)
+_NUMBER = re.compile(r"\b(\w+) ?= ?[\"']?([0-9]{1,5})\b")
+_ASSIGNMENT = re.compile(r"(?:\b(\w++)=|(?:\bsetenv|\bset|@) +(\w++))(?=([^\n;]{0,500}))")
+_COUNTS_OF_CORES = {"SLURM_CPUS_ON_NODE", "SLURM_JOB_CPUS_PER_NODE"}
+_ASKS_THE_NODE = re.compile(r"(\$\(|`) *(nproc|lscpu)\b|/proc/cpuinfo|_NPROCESSORS_")
+_BARE_LAUNCH = re.compile(r"(?m)^(?:time +|exec +)?(mpiexec|mpirun) +[\w./]")
+# A variable may give the count, and a here-document may hold another script.
+_MAY_GIVE_A_COUNT = re.compile(r"PALS_|I_MPI_|HYDRA_|_MCA_|<<")
+
+
+class SeenStep(NamedTuple):
+    launcher: str
+    # Between colons: the word that gives each size. Also "overcommit", and "doubtful" if flags may be the program's.
+    parts: list[dict[str, str]]
+
+
+class Width(NamedTuple):
+    """The most cores that a step is seen to ask for on one node."""
+
+    of_any: int = 0
+    of_srun: int = 0  # which, unlike mpiexec, puts no two ranks on a core
+
+
+def _code_of(script: str) -> str:
+    return re.sub(r"(?m)^[ \t]*#.*", "", script).replace("\\\n", " ")
+
+
+def _steps_in(code: str) -> Iterator[SeenStep]:
+    for found in _LAUNCH.finditer(code):
+        step, is_in_command, is_past_variable = SeenStep(found["name"], [{}]), False, False
+        sizes, words = _OF_SRUN if step.launcher == "srun" else _SIZES, _WORD.findall(found["rest"])
+        while words and (word := words.pop(0)) not in ";|&)#":
+            if word == ":":
+                step.parts.append({})
+                is_in_command = is_past_variable = False
+            elif is_in_command or not (flag := _FLAG.fullmatch(word)):
+                is_in_command |= not re.fullmatch(r"\$\{?\w+\}?", word)  # which may hold more flags
+                is_past_variable = True
+            elif _WITHOUT_VALUE.fullmatch(flag[1]):
+                step.parts[-1] |= {"overcommit": ""} if flag[1] in ("O", "overcommit") else {}
+            else:
+                value = flag[2] or (words.pop(0) if words and words[0][0] not in "-;|&)#" else "")
+                step.parts[-1] |= {"doubtful": ""} if is_past_variable else {}
+                if mapping := re.match(r"ppr:(.+):node", value):
+                    step.parts[-1]["per node"] = mapping[1]
+                elif flag[1] in sizes:
+                    step.parts[-1].setdefault(sizes[flag[1]], value)
+        yield step
+
+
+def widest_step(script: str, nodes: int, tasks: int) -> Width:
+    """In a job of so many nodes and tasks. It knows numbers, and variables that are set to numbers."""
+    values = dict(_NUMBER.findall(code := _code_of(script)))
+
+    def number(word: str) -> int:
+        name = found[1] if (found := re.match(r"""["']?\$?\{?(\w+)""", word)) else ""
+        return int(text) if re.fullmatch("[0-9]{1,5}", text := values.get(name) or name) else 0
+
+    def on_a_node(part: dict[str, str]) -> int:
+        ranks, per_node, own, cores = (number(part.get(each, "")) for each in ("ranks", "per node", "nodes", "cores"))
+        ranks = ranks or tasks * (not per_node)
+        return max(-(-ranks // (own or nodes)), min(per_node, ranks or per_node), 1) * (cores or 1)
+
+    widest = Width()
+    for launcher, parts in _steps_in(code):
+        width, is_strict = (
+            sum(map(on_a_node, parts)),
+            launcher == "srun" and not parts[0].keys() & {"overcommit", "doubtful"},
+        )
+        widest = Width(max(widest.of_any, width), max(widest.of_srun, width * is_strict))
+    return widest
+
+
+def refuse_ranks_by_hardware(name: str, script: str, *, has_tasks: bool) -> None:
+    """For a job whose nodes would have the centre's cores, and here have too few."""
+    code, counts = _code_of(script), _COUNTS_OF_CORES | (set() if has_tasks else {"SLURM_TASKS_PER_NODE"})
+    if not has_tasks and (bare := _BARE_LAUNCH.search(code)) and not _MAY_GIVE_A_COUNT.search(code, 0, bare.start()):
+        raise Refusal(f"{name} runs {bare[1]} with no number of ranks. {OPEN_SIZE_REMEDY}")
+
+    def counts_cores(text: str) -> bool:
+        return bool(_ASKS_THE_NODE.search(text) or counts.intersection(re.findall(r"\w+", text)))
+
+    for variable, in_csh, rest in _ASSIGNMENT.findall(code):
+        if counts_cores(rest if in_csh else "".join(_WORD.findall(rest)[:1])):
+            counts.add(variable or in_csh)
+    for launcher, parts in _steps_in(code):
+        for word in (part.get("ranks") or part.get("per node", "") for part in parts):
+            if counts_cores(word):
+                raise Refusal(f"{name} gives {launcher} {word} ranks, by a node's cores. {OPEN_SIZE_REMEDY}")

@@ -1,0 +1,61 @@
+"""No model runs on fewer ranks or threads than its script meant."""
+
+import pytest
+
+from tests.end_to_end.test_directives import me, write  # noqa: F401
+from tests.support.command import shared_home  # noqa: F401
+
+COUNT = "echo $(mpiexec echo x | wc -l)"
+
+
+def test_whole_nodes_need_their_size_which_later_jobs_then_have(me):  # noqa: F811
+    write(me, f"#!/bin/sh\n#SBATCH -N 1 --exclusive\n{COUNT}\nsbatch -Q next")
+    write(me, "#!/bin/sh\n#SBATCH -N 2\nmpirun hostname | wc -l", "next")
+    assert "slots with -n" in me("run", "job.slurm", status=1).stderr
+    assert me("run", "-n", 2, "job.slurm").stdout == "2\n4\n"
+    write(me, "#!/bin/sh\n#SBATCH -N 1 -n 1\nsbatch next")
+    assert "next runs mpirun with no number of ranks" in me("run", "job.slurm", status=1).stderr
+
+
+def test_a_step_on_exclusive_nodes_runs_or_fails_the_job(me):  # noqa: F811
+    write(me, "#!/bin/sh\n#SBATCH -N 1 -n 1 --exclusive\nsrun -c 2 echo a; srun -c $((1 + 2)) echo b; true")
+    failed = me("run", "job.slurm", status=1)
+    assert failed.stdout == "a\n" and "--cores-per-rank" in failed.stderr
+    assert me("run", "--cores-per-rank", 3, "job.slurm").stdout == "a\nb\n"
+
+
+@pytest.mark.parametrize(
+    ("header", "call", "ranks"),
+    [
+        ("#PBS -l nodes=1:ppn=3", "sbatch", 3),
+        ("#PBS -l nodes=1:ppn=3", "sbatch -n 4", 4),
+        ("#PBS -l nodes=1:ppn=3", "sbatch --ignore-pbs", 1),
+        ("#SBATCH -n 3", "qsub -V", 3),
+    ],
+)
+def test_a_leg_has_the_size_that_is_written_for_the_other_queue(me, header, call, ranks):  # noqa: F811
+    write(me, f"#!/bin/sh\n{header}\n{COUNT}\n[ -e id ] || {call} job.slurm >id")
+    assert me("run", "job.slurm").stdout == f"3\n{ranks}\n"
+
+
+def test_a_pbs_script_has_its_chunks_threads_and_its_ranks_share_them(me):  # noqa: F811
+    steps = "for n in 1 4; do mpiexec -n $n printenv OMP_NUM_THREADS | uniq; done"
+    write(me, f"#!/bin/sh\n#PBS -l select=1:ncpus=4\nprintenv OMP_NUM_THREADS NCPUS\n{steps}")
+    assert me("run", "job.slurm").stdout.split() == ["4", "4", "4", "1"]
+    write(me, f"#!/bin/sh\n#PBS -l select=1:ncpus=4\nexport OMP_NUM_THREADS=4\n{steps}")
+    assert me("run", "job.slurm").stdout.split() == ["4", "4"]
+    write(me, f"#!/bin/sh\n#PBS -l select=1:ncpus=4:mpiprocs=2:ompthreads=2\nprintenv OMP_NUM_THREADS NCPUS\n{steps}")
+    assert me("run", "job.slurm").stdout.split() == ["2"] * 4
+
+
+def test_the_script_has_the_first_components_settings(me):  # noqa: F811
+    write(
+        me,
+        """#!/bin/sh
+        #SBATCH -n 2 -J ocean -o ocean.out --export=ALL,CASE=warm
+        #SBATCH hetjob
+        #SBATCH -n 1 -J xios -o xios.out --export=ALL,CASE=cold
+        echo $SLURM_JOB_NAME $CASE *.out $SLURM_NTASKS $SLURM_NTASKS_HET_GROUP_1
+        [ -e id ] || sbatch -n 3 job.slurm >id""",
+    )
+    assert me("run", "job.slurm").stdout == "ocean warm ocean.out 2 1\nocean warm ocean.out 3 1\n"
