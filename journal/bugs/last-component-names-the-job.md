@@ -1,17 +1,11 @@
-# In a heterogeneous job the script gets the last component's name, output file and exported variables, and silently loses the first one's.
+# A heterogeneous job had its last component's name, files and variables
 
-**Open.** `tests/known_issues/cases/last-component-names-the-job/` shows it.
+Found by the tester of batch scripts. With `--export=ALL,CASE=warm` before `hetjob` and another `--export` after it, `CASE` was unset and the model ran its default case.
 
-Kind: wrong answer
-Rank: 2
-Area: Queue
-Promise: docs/batch-scripts.md: "Name, array, directory, umask: As in that queue", "Output, error and input files: As in that queue", and "`--export`: As in that queue".
-Trigger: `#SBATCH -J ocean -o ocean.out --export=ALL,CASE=warm`, `#SBATCH hetjob`, and `#SBATCH -J xios -o xios.out --export=ALL,BUFFER=2`.
-Expected: The script runs in the first component, and has its name, file and CASE, as under Slurm 22.05.
-Got: SLURM_JOB_NAME is xios, the log is xios.out, and CASE is unset, so the model runs its default case. The job completes.
-Cause: src/towline/batch/directives.py:63-68 starts a new component only for the sizes, and lets every other option overwrite the one request. Seen. `--time`, `--signal`, `--chdir` and `--dependency` go the same way (read).
-Repeats: 2 of 2
-Control: If the second component gives only its size, all is right.
-Known: no
-Fix: After `hetjob`, let only the sizes change the request.
-Found by: the tester of batch scripts
+**Cause.** Only the sizes were kept by component. Every other option overwrote the one request.
+
+**Fix.** The script has the first component's settings. A later one adds its dependencies and `--overcommit`, and a time or a signal to the steps if the first has none. The sizes in a call of `sbatch` went to the last component too, and now go to the first.
+
+**Test.** `tests/end_to_end/test_script_sizes.py`.
+
+**For users.** Check heterogeneous jobs that gave `--export` or `--chdir` in a later component, since the script ran with those.

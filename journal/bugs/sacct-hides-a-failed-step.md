@@ -1,17 +1,13 @@
-# A script asks `sacct` for the exit code of a step that has failed, is told `0:0`, and goes on as if the model had succeeded.
+# `sacct` said `0:0` of a step that had failed
 
-**Open.** `tests/known_issues/cases/sacct-hides-a-failed-step/` shows it.
+Found by the tester of batch scripts. `sacct -j $SLURM_JOB_ID.0 -o ExitCode` gave the job's own row, so a script took a failed background step for good.
 
-Kind: wrong answer
-Rank: 2
-Area: Queue
-Promise: docs/batch-scripts.md: "`squeue`, `sacct`, `sstat`, `qstat`: Describe this job and those that it has submitted, with no figures of use". src/towline/batch/reports.py: "Each raises Refusal for what it cannot answer truly."
-Trigger: `srun ./model &`, `wait`, and then `sacct -n -P -j $SLURM_JOB_ID.0 -o ExitCode`, which is how scripts check background steps.
-Expected: `3:0`, as Slurm's manual says, or a job that fails by name. No accounting database was at hand for a comparison.
-Got: `0:0`, with the state RUNNING: the job's own row is given for the step. The script marks the run as good and the job completes. `DerivedExitCode` is always `0:0` too.
-Cause: src/towline/batch/reports.py:82 drops the step's number, and line 65 has a constant ExitCode, which tables.py:39 also gives for DerivedExitCode. Seen.
-Repeats: 2 of 2
-Control: If the script takes the status from `wait $!`, it sees the failure.
-Known: no
-Fix: Keep each step's status in the script's state and give it a row. Or refuse `State`, `ExitCode` and `DerivedExitCode` for a step.
-Found by: the tester of batch scripts
+**Cause.** The step's number was dropped, and the exit codes were constants.
+
+**Fix.** The script's state, which each cut holds, records each step of `srun`, and `sacct` lists them and `DerivedExitCode`. Refusing those fields was rejected, since many scripts end with such a call, and a list without the steps hides a failure as well. It keeps 400 steps, and drops old successes first. The state of any other step is refused, and so is a step on the submitter's host.
+
+**Cost.** About 40 bytes a step in each cut, for at most 400 steps.
+
+**Test.** `tests/end_to_end/test_queue_answers.py` and `tests/client/test_workflow_queue.py`.
+
+**For users.** A script that checked its steps with `sacct` never saw one fail, so look for "srun: error" in its logs.

@@ -1,17 +1,11 @@
-# A script sizes its job with `--nodes`, `--sockets-per-node` and `--cores-per-socket`, and its model silently runs on one rank a node.
+# A job that was sized by sockets and cores ran one rank a node
 
-**Open.** `tests/known_issues/cases/sockets-and-cores-give-one-task/` shows it.
+Found by the tester of batch scripts. `#SBATCH --nodes=1 --sockets-per-node=1 --cores-per-socket=4` gave 1 rank, where Slurm 22.05 gives 4.
 
-Kind: wrong answer
-Rank: 2
-Area: Queue
-Promise: docs/batch-scripts.md: "Nodes, tasks, cores, memory: A slot for each task", and "`srun` ranks, without `-n`: The job's tasks".
-Trigger: `#SBATCH --nodes=1 --sockets-per-node=1 --cores-per-socket=4`, and `srun ./model`.
-Expected: 4 ranks and SLURM_NTASKS=4, as under Slurm 22.05, which multiplies those counts when no `--ntasks` is given. A refusal that asks for `-n` would do.
-Got: 1 rank, SLURM_NTASKS unset, and the job completes.
-Cause: src/towline/batch/slurm.py:132-134 lists those options, and `-B`, as unused placement. `--threads-per-core` multiplies too. pilot/lead/launchers/srun.py:57-58 takes them for hints. Seen.
-Repeats: 2 of 2
-Control: With `--ntasks-per-node=4` there are 4 ranks.
-Known: no
-Fix: Without a count of tasks, multiply nodes, sockets, cores and threads as `sbatch` does.
-Found by: the tester of batch scripts
+**Cause.** Those options were listed as unused, with no check against Slurm.
+
+**Fix.** Without a number of tasks they are multiplied, as `sbatch` does, and so are `-B` and `--threads-per-core`. The product is only the least size, since `--threads-per-core=1` beside `srun -n 256` ran before. A comparison of every row of the table with a real Slurm found more of the kind, which are mended too: `--nodelist` gives the number of nodes, `--mincpus` the cores, and `--hint` and `--dependency` set variables. A file of nodes needs `--nodes` or `--ntasks` beside it. Only `--clusters` is not compared, since it needs a database.
+
+**Test.** `tests/batch/test_options_against_slurm.py` and `tests/batch/test_reading.py`.
+
+**For users.** A script with no count of tasks that was sized by sockets, cores or `--nodelist` ran on too few ranks, so check such results.

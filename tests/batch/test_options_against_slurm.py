@@ -53,7 +53,7 @@ WRAP = "--wrap=true"  # as a directive it does nothing
 CLUSTERS = "--clusters=a"  # the only row that is not compared: Slurm takes it only with a database
 # These say how to bind or account, or count the node's hardware threads.
 UNCOMPARED = re.compile(r"_(MEM_BIND\w*|CPU_FREQ_REQ|NETWORK|PROFILE|QOS|(START|END)_TIME)$|^SLURM_TASKS_PER_NODE")
-STEPS = ["srun", "srun -c1", "srun -N1 -c1"]
+STEPS = ["srun", "srun --overlap -c1"]  # without that flag it may sleep for minutes, if the first is still ending
 SCRIPT = "#!/bin/sh\n#SBATCH -p low\n#SBATCH {}\nenv | grep ^SLURM >variables\n"
 SCRIPT += "".join(f"{step} echo | wc -l >>ranks\n" for step in STEPS)
 SETTINGS = """\

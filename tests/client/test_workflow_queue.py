@@ -271,3 +271,17 @@ def test_cylcs_keys_stay_behind_and_its_tasks_must_be_polled(tmp_path):
     assert needs.directory == tmp_path and key in needs.left_out and tmp_path / ".service/etc" not in needs.left_out
     with pytest.raises(Refusal, match="communication method = poll"):
         needs_of(text.replace("poll", "zmq"), script, tmp_path.parent)
+
+
+@pytest.mark.parametrize("name", ["SQUEUE_ACCOUNT", "SQUEUE_PARTITION"])
+def test_a_standing_filter_hides_no_job_that_left_the_choice_to_the_centre(tmp_path, monkeypatch, name):
+    (world := World(tmp_path)).add("running")
+    monkeypatch.setenv(name, "ocean")
+    assert world("squeue -h -j 1 -o %i") == "1"
+    assert world("squeue -h -A ice") == world("squeue -h -p ice") == ""
+
+
+def test_sacct_does_not_pass_over_a_step_that_it_is_asked_about(tmp_path):
+    (world := World(tmp_path)).add("running")
+    with pytest.raises(Refusal, match=r"its step 1\.0"):
+        world("sacct -j 1.0 -o ExitCode")

@@ -9,7 +9,7 @@ def test_sacct_shows_how_each_step_ended(me):  # noqa: F811
         me,
         """#!/bin/sh
         #SBATCH -n 1 -J tide
-        srun sh -c 'exit 3' & wait; srun /bin/true
+        srun sh -c 'exit 3' 2>/dev/null & wait; srun /bin/true
         sacct -nP -j $SLURM_JOB_ID -o JobName,State,ExitCode,DerivedExitCode
         sacct -nPX -j $SLURM_JOB_ID -o State
         for step in 0 0 0 0 0 1 $1; do sacct -nP -j $SLURM_JOB_ID.$step -o ExitCode; done | uniq""",

@@ -84,10 +84,9 @@ def widest_step(script: str, nodes: int, tasks: int) -> Width:
 
     widest = Width()
     for launcher, parts in _steps_in(code):
-        width, is_strict = (
-            sum(map(on_a_node, parts)),
-            launcher == "srun" and not parts[0].keys() & {"overcommit", "doubtful"},
-        )
+        are_apart = sum(number(part.get("nodes", "")) or nodes for part in parts) <= nodes
+        width = max(map(on_a_node, parts)) if are_apart else sum(map(on_a_node, parts))
+        is_strict = launcher == "srun" and not parts[0].keys() & {"overcommit", "doubtful"}
         widest = Width(max(widest.of_any, width), max(widest.of_srun, width * is_strict))
     return widest
 

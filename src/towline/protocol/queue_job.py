@@ -102,3 +102,8 @@ class QueueJob(Record, omit_defaults=True):
     callers_umask: int | None = None
     callers_limits: dict[int, int] = {}  # the soft ones. These two take the place of the bundle's
     unset: list[str] = []  # variables of the bundle that the caller lacked
+
+    @property
+    def leaves_size_to_centre(self) -> bool:
+        """The jobs of earlier releases show it only by lacking a number of tasks."""
+        return self.node_size != "asked" or (self.queue == "slurm" and "SLURM_NTASKS" not in self.variables)

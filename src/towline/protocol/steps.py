@@ -75,6 +75,7 @@ class StepRequest(Record):
     """What a launcher asks for. Whatever its flags mean must be said here."""
 
     launcher: str  # as it was called, such as "srun"
+    name: bytes = b""  # that `srun -J` gives it
     env: dict[bytes, bytes] = {}  # the launcher's own
     programs: list[StepProgram] = []
     layouts: list[Layout] = []

@@ -31,6 +31,7 @@ from towline.pilot.node.step_places import StepPlaces
 from towline.protocol import gang
 from towline.protocol.base import Record, Refusal
 from towline.protocol.gang import Failure, NodeState, StepState
+from towline.protocol.queue_job import OPEN_SIZE_REMEDY
 from towline.protocol.queue_nodes import count_list, nodes_of
 from towline.protocol.steps import FIRST_LAUNCHED, MAIN, Inherited, Step, StepRequest, planned_steps
 
@@ -47,6 +48,7 @@ class Launched(Record):
     launcher: Launcher
     request: StepRequest
     inherited: Inherited
+    step_id: int | None = None  # as Slurm counts, if the launcher is srun
     output: StepOutput = msgspec.field(default_factory=StepOutput)
     input: StepInput = msgspec.field(default_factory=StepInput)
     words: StepWords | None = None  # if the success check looks at it
@@ -159,20 +161,22 @@ class LaunchedSteps:
         self._sruns += call.argv[0] == b"srun"
         return number
 
-    def _accept(self, number: int, call: Call, request: StepRequest) -> None:
-        inherited = call.inherited
+    def _accept(self, number: int, pending: PendingCall, request: StepRequest) -> None:
+        call, inherited = pending.call, pending.call.inherited
         streams = {(program.output, program.error) for program in request.programs}
         lead_to_one = all(output == error and (output or inherited.joins_outputs) for output, error in streams)
         inherited.joins_outputs = request.merges_errors or (lead_to_one and b"%(stream)" not in request.label)
         saved = Launched(number=number, launcher=call.launcher, request=request, inherited=inherited)
         if self._spec.success and self._gang.own.steps.table.of(call.launcher.owner).step.number == MAIN:
             saved.words = self.last.note_launch(self._spec.success, request, saved.name)
+        if call.argv[0] == b"srun":
+            saved.step_id, name = pending.step_id, request.name or os.path.basename(request.programs[0].argv[0])
+            self._gang.own.desk.state.note_step(saved.step_id, name, request.ranks)
         if not slots.choose_slots(request, self._nodes, []):
             cores = count_list(node.cores for node in self._nodes)
             text = f"its {request.ranks} ranks do not fit, as asked, on nodes with {cores} cores"
-            if (queue := self._spec.queue) and queue.queue == "slurm" and "SLURM_NTASKS" not in queue.variables:
-                remedy = "The directives leave the size of a node to the centre, so give the job's slots with -n"
-                raise CannotLaunch(f"a script ran {saved.name}, but {text}. {remedy}")
+            if self._spec.queue and self._spec.queue.leaves_size_to_centre:
+                raise CannotLaunch(f"a script ran {saved.name}, but {text}. {OPEN_SIZE_REMEDY}")
             self._conclude(saved, Failure(text=text))
         self._add(_Live(saved))
 
@@ -183,7 +187,7 @@ class LaunchedSteps:
                 return Instruction(Action.EXIT, _KILLED_STATUS), False
             if isinstance(request := pending.go_on(self._spec, data), Instruction):
                 return request, False
-            self._accept(step, self._pending.pop(step).call, request)
+            self._accept(step, self._pending.pop(step), request)
             data = None
         live = self._live[step]
         saved = live.saved
@@ -381,6 +385,8 @@ class LaunchedSteps:
         if failure:
             saved.output.write(2, os.fsencode(f"{saved.request.launcher}: error: {failure.text}\n"))
         saved.status = failure.exit_status if failure else 0
+        if saved.step_id is not None:
+            self._gang.own.desk.state.note_steps_end(saved.step_id, saved.status)
 
     def _states_of(self, live: _Live) -> list[StepState]:
         return [self._around.states[node].steps.get(live.saved.number, StepState()) for node in live.processes]

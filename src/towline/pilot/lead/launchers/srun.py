@@ -121,6 +121,7 @@ def read(request: StepRequest, words: list[str], env: Mapping[str, str], directo
             of_all.update(options)
     if "multi-prog" in of_all and len(request.layouts) > 1:
         raise CannotHonour("takes --multi-prog for only one component, as Slurm's does. Write the programs as `a : b`")
+    request.name = os.fsencode(flags[0].text("name"))
     _read_common(request, of_all)
 
 
@@ -196,7 +197,7 @@ def _layout(options: Options, given: Options, component: int, job: Allocation) -
         per_node = per_node or _by_hardware(options)
         is_by_node = job.has_asked_for_nodes or "nodes" in given or _by_hardware(options)
         layout.ranks = max(1, most_nodes * (per_node or 1)) if is_by_node else job.slots
-        if layout.cores and not per_node:  # it starts as many as fit
+        if layout.cores and not per_node and (job.has_asked_for_nodes or job.slots == 1):  # it starts as many as fit
             job.require_node_size()
             layout.ranks = sum(job.nodes[node].cores // layout.cores for node in among[:most_nodes]) or 1
     layout.required = list(dict.fromkeys(listed))[: min(most_nodes, layout.ranks)]
