@@ -23,7 +23,8 @@ A draft is entered in the ledger, gets its name, and is entered again once its f
 The last window cannot be closed. The name and the record are two files, and no system call changes both. After the crash, a draft that the user took
 before its naming and a file that the user took after it leave the same directory and the same ledger. One answer loses a file and the other repeats
 it, so it is repeated. The window is kept narrow: comparing old versions and keeping their pieces is done for a whole batch before its first name is
-given, and the first entry reserves the room for the second, so that a full disk does not usually open it.
+given, and the first entry reserves the room for the second, so that a full disk does not open it. If that write is refused all the same,
+the server [makes it in its next round](bugs/full-disk-repeats-a-delivered-file.md).
 
 A second window remains. A user's write that lands between the server's last look at a file and the `rename` that replaces it is lost, as is one
 through a descriptor that stays open across the rename. The look compares `st_ctime_ns`, and reads the file again if that has moved.

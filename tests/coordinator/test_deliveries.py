@@ -118,3 +118,27 @@ def test_a_checkpoint_that_is_being_fetched_stays_readable(scene):
     scene.ask(api.Pin(id=job, root=(root := scene.record(job).kept[-1].root), for_s=600), OWNER)
     scene.until(lambda: not scene.record(job).number_of(root))
     assert root in [each.root for each in scene.next_round(job).roots]
+
+
+@pytest.mark.parametrize(("fault", "new_leader"), list(itertools.product(["problem", "is_hung"], [False, True])))
+def test_a_job_completes_while_its_destination_cannot_be_cleared_up_and_that_is_done_later(scene, fault, new_leader):
+    class Rounds(list):
+        def append(self, order):
+            if order.closes and not any(each.closes for each in self):
+                setattr(scene, fault, "it is down")
+            super().append(order)
+
+    scene.rounds = Rounds()
+    scene.until_shown(job := scene.submit(steps=5), "completed")
+    shown = scene.status(job)
+    if new_leader:
+        scene.elect(force=True)
+    scene.wait(200)
+    scene.problem, scene.is_hung, tries = None, False, sum(each.closes for each in scene.rounds)
+    scene.wait(30)
+    assert fault == "is_hung" or sum(each.closes for each in scene.rounds) == tries + 1
+    assert tries > new_leader
+    count = len(scene.rounds)
+    scene.elect(force=True), scene.wait(100)
+    assert (scene.rounds[-1].closes, scene.rounds[-1].seals, len(scene.rounds)) == (True, 0, count)
+    assert (scene.status(job).reason, scene.status(job).snapshot) == (shown.reason, shown.snapshot)

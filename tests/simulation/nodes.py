@@ -78,6 +78,7 @@ class Node:
         self.hosted_launches: dict[Gang, HostedLaunch] = {}  # those that are alive
         self._store: StoreClient | None = None
         self._cargo: Cargo | None = None
+        self._proxy: Proxy | None = None  # until the node has passed its first check
         self.host.start(self._serve)
         self.programs.start()
 
@@ -122,7 +123,7 @@ class Node:
         kernel = self._world.kernel
         if self._world.stormy and kernel.chance(0.2):
             self.signal_a_rank(signal.SIGTERM)
-        self.host.after(kernel.random.uniform(0.001, 0.3), lambda: self._proxy.warn(killed_in_s))
+        self.host.after(kernel.random.uniform(0.001, 0.3), lambda: self._proxy and self._proxy.warn(killed_in_s))
 
     def signal_a_rank(self, number: int) -> None:
         victims = [(hosted, rank) for hosted in self.hosted_launches.values() for rank in hosted.ranks]

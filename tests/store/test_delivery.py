@@ -5,6 +5,7 @@ import contextlib
 import errno
 import os
 import random
+import stat
 
 import msgspec
 import pytest
@@ -23,15 +24,15 @@ from towline.store.api import StoreError, digest_of
 from towline.store.in_place import PIECE_BYTES, Piece, data_ranges, extents_in_place, is_in_place
 from towline.store.server.delivery.content import CountedFiles
 from towline.store.server.delivery.destination import Destination
-from towline.store.server.delivery.ledger import NOBODY, Ledger, LedgerIndex
 from towline.store.server.delivery.memory import Memory
 from towline.store.server.delivery.round import DeliveryRound
 from towline.store.server.in_place_reads import read_checked
 from towline.store.server.private import PrivatePlaces
-from towline.store.server.site_files import closing
 from towline.store.tree import Directory, Extent, File, Symlink, Tree, put_tree
 from towline.store.tree_content import StoredContent
 from towline.store.tree_scan import Scanner
+
+FULL = OSError(errno.ENOSPC, "No space left on device")
 
 
 class Site(MemoryStore):
@@ -40,6 +41,7 @@ class Site(MemoryStore):
         self.root, self.there = top / "root", top / "root/there"
         self.root.mkdir()
         self.deliver_roots, self.private = [str(self.root)], PrivatePlaces(frozenset(), {})
+        self.unrecorded = []
 
     async def get(self, chunk):
         return read_checked(Piece.at(chunk), self.deliver_roots) if is_in_place(chunk) else await super().get(chunk)
@@ -65,22 +67,22 @@ class Site(MemoryStore):
         directory = str(there or self.there)
         target = Target(owner=owner, job=job, user=user, site=site, directory=directory, patterns=["*.nc"])
         inputs = Stored(root=await put_tree(self, given if isinstance(given, Tree) else Tree(list(given))), sites=[])
+        closes = terms.pop("closes", False)  # which a real server does in a round of its own
         order = Round(target=target, ticket=1, roots=roots, inputs=inputs, **terms)
         order.given = ("listed" if given.given else "") if isinstance(given, Tree) else "all"
         with contextlib.ExitStack() as descriptors:
             destination = Destination(order, self.deliver_roots, self.private, descriptors, memory.ledger)
             memory.follow(destination.real, is_ledger_as_left=destination.ledger.is_as_left)
             counted = CountedFiles(roots, self, memory, asyncio.Semaphore(4))
-            outcome = await DeliveryRound(order, destination, counted).deliver()
+            try:
+                outcome = await DeliveryRound(order, destination, counted, self.unrecorded).deliver()
+            except RuntimeError:  # which stands for a crash
+                self.unrecorded = []
+                raise
             self.witness = destination.witness()
-            if order.closes:
+            if closes:
                 destination.close()
             return outcome
-
-    def recorded_as_named(self):
-        with closing(os.open(self.there / ".towline-delivery/one.a", os.O_PATH)) as at:
-            (ledger := Ledger(at, NOBODY, LedgerIndex())).load(None)
-        return {path for path, entry in ledger.entries.items() if entry.state == "named"}
 
     def arrived(self):
         return {name: data for name, data in files_of(self.there).items() if not name.startswith(".towline-delivery")}
@@ -100,7 +102,8 @@ def failing_from(calls, error, names=("pwrite", "fsync", "link", "rename", "mkdi
     def failing(call):
         def counted(*arguments, **options):
             nonlocal calls
-            if (calls := calls - 1) < 0:
+            needs_no_room = call.__name__ == "fsync" and stat.S_ISDIR(os.fstat(arguments[0]).st_mode)
+            if (calls := calls - 1) < 0 and not (error is FULL and needs_no_room):
                 raise error
             return call(*arguments, **options)
 
@@ -123,19 +126,23 @@ async def test_files_arrive_with_their_paths_times_modes_and_holes(site):
     assert await StoredContent([site]).are_equal(dropped(sparse, offer), sparse)
 
 
-@pytest.mark.parametrize("error", [RuntimeError("killed"), OSError(errno.ENOSPC, "No space left on device")])
+@pytest.mark.parametrize(
+    ("error", "repeats_at"),
+    [(RuntimeError("killed"), range(18, 23)), (OSError(errno.EIO, "I/O error"), range(18, 21)), (FULL, ())],
+)
 @pytest.mark.parametrize("calls", range(32))
-async def test_a_crash_or_a_full_disk_at_any_call_loses_and_repeats_nothing(site, calls, error):
+async def test_a_crash_or_a_full_disk_at_any_call_loses_and_repeats_nothing(site, calls, error, repeats_at):
+    """Calls 18 to 22 lie between a naming and its record: one other naming, two syncs, and the ledger's two writes."""
     old = await site.file("old.nc", b"first")
     old = dropped(old, (await site.deliver([old]))[1])
     newer = [await site.file("old.nc", b", more", 5, old.extents), Directory(b"d"), await site.file("d/new.nc", b"new")]
     with failing_from(calls, error):
         await site.deliver(newer, [old])
     assert site.arrived().items() <= {("old.nc", b"first"), ("old.nc", b"first, more"), ("d/new.nc", b"new")}
-    was_recorded = b"d/new.nc" in site.recorded_as_named()
-    (site.there / "d/new.nc").unlink(missing_ok=not was_recorded)
+    is_owed = "d/new.nc" not in site.arrived() or calls in repeats_at
+    (site.there / "d/new.nc").unlink(missing_ok=True)
     assert (await site.deliver(newer, [old]))[0].problem is None
-    assert site.arrived() == {"old.nc": b"first, more"} | ({} if was_recorded else {"d/new.nc": b"new"})
+    assert site.arrived() == {"old.nc": b"first, more"} | ({"d/new.nc": b"new"} if is_owed else {})
     assert await StoredContent([site]).read(old, 0, 99) == b"first"
 
 

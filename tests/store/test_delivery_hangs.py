@@ -29,16 +29,16 @@ LIMIT_S = 100
 class Server:
     """A delivery service with one turn of each kind, and a mount whose calls hang from a chosen one on."""
 
-    def __init__(self, top, patch):
+    def __init__(self, top, patch, lease_s=0.2):
         self.site, self.tasks, self.tickets = Site(top), Tasks(), itertools.count(1)
         (mount := top / "mount").mkdir()
         self.mount, self.calls_left, self.stuck, self.freed = mount, 10**9, threading.Event(), threading.Event()
         sites = {"a": SimpleNamespace(deliver_roots=[str(mount), str(self.site.root)])}
-        deployment = SimpleNamespace(timing=SimpleNamespace(lease_s=0.2), sites=sites)
+        deployment = SimpleNamespace(timing=SimpleNamespace(lease_s=lease_s), sites=sites)
         home = describe_local(top / "home", "a")
         network = SimpleNamespace(deployment=deployment, identity=SimpleNamespace(site="a"), home=home)
         patch.setattr(service, "_ROUNDS_AT_ONCE", 1), patch.setattr(service, "_PIECES_IN_MEMORY", 1)
-        patch.setattr("towline.store.server.site_calls.SURELY_HUNG_S", 0.2)
+        patch.setattr("towline.store.server.site_calls.SURELY_HUNG_S", lease_s)
         self.service = service.DeliveryService(SimpleNamespace(background=self.tasks, network=network))
         patch.setattr(self.service, "_reader_for", lambda _: self.site)
         for name in ("readlink", "open", "mkdir", "pwrite", "pread", "fsync", "link"):
@@ -55,14 +55,15 @@ class Server:
 
         return hanging
 
-    async def deliver(self, directory):
+    async def deliver(self, directory, job="1", **terms):
         """Gives the problem, if any."""
         files = await put_tree(self.site, Tree([self.file]))
         snapshot = msgspec.msgpack.encode(Snapshot(version=SNAPSHOT_VERSION, files=files, output=[]))
-        target = Target(owner=directory.name, job="1", user="ann", site="a", directory=str(directory), patterns=["*"])
+        target = Target(owner=directory.name, job=job, user="ann", site="a", directory=str(directory), patterns=["*"])
         roots = [Stored(root=await self.site.put_manifest(snapshot), sites=[])]
+        order = Round(target=target, ticket=next(self.tickets), roots=roots, **terms)
         try:
-            return (await self.service.deliver(1, Round(target=target, ticket=next(self.tickets), roots=roots))).problem
+            return (await self.service.deliver(1, order)).problem
         except StoreError as error:
             return str(error)
 

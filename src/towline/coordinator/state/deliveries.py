@@ -6,7 +6,8 @@ that has been tried. For a completed job, two steps lie between:
 1. Its output is replaced by one that names the delivered files by their places, so that their chunks can go.
 2. The destinations shorten their lists, and delete the replaced data that nothing names any more.
 
-Both only save room, so they are given up after `patience_s`. Every step may be repeated, as it is by a new leader.
+Both only save room, so the job waits for each for at most `patience_s`. The first is then given up, since an output
+that has been shown never changes. The second goes on. Every step may be repeated, as it is by a new leader.
 
 A destination destroys a version only if no root can name it. Each round lists the job's own roots. Its addresses reach
 others only when it lends a checkpoint or ends, and each round counts those times, so that the destination can seal what
@@ -52,6 +53,10 @@ def _newest_root(job: Job) -> Digest | None:
     return job.output or (job.kept[-1].root if job.kept else None)
 
 
+def _is_clearing(job: Job) -> bool:
+    return job.delivery.stage == "slim" or job.delivery.awaits_clearing
+
+
 def _hold_of(job: JobId) -> str:
     return f"output of {job}"
 
@@ -79,7 +84,7 @@ class Deliveries:
         if not spec.deliveries or not job.outcome or record.stage == "given up":
             return False
         is_behind = job.outcome != "completed" and (record.problem is not None or record.root != _newest_root(job))
-        return job.awaits_delivery(spec) or is_behind
+        return job.awaits_delivery(spec) or is_behind or record.awaits_clearing
 
     def awaits_time(self, job: Job) -> bool:
         return self.is_due(job) or (job.outcome is None and job.delivery.problem is not None)
@@ -114,20 +119,20 @@ class Deliveries:
             context.apply(job, events.DeliveryOver())
             return
         progress = self._progress[job.id] = self._progress.get(job.id) or _Progress(Stopwatch(context))
-        is_delivered = job.delivery.stage == "slim" or (progress.done == root and job.delivery.problem is None)
+        is_delivered = _is_clearing(job) or (progress.done == root and job.delivery.problem is None)
         is_overdue = progress.finishing.look(holds=is_delivered and bool(job.outcome)) > context.timing.patience_s
         was_tried = job.delivery.stage == "open" and progress.done == progress.begun == root
         if was_tried and job.outcome in ("failed", "cancelled"):
             self._end(job, events.DeliveryOver())
         elif was_tried and job.outcome and job.delivery.is_cancelled and job.delivery.problem:
             self._end(job, events.DeliveryGivenUp())
-        elif job.outcome == "completed" and is_overdue and is_delivered:
+        elif job.outcome == "completed" and is_overdue and is_delivered and not job.delivery.awaits_clearing:
             self._skip_step(job, progress)
         elif progress.copying:
             self._follow_copy(job, progress, progress.copying)
         elif progress.ticket or (context.now_s < progress.retry_at_s and progress.begun == root):
             return
-        elif not is_delivered or job.delivery.stage == "slim":
+        elif not is_delivered or _is_clearing(job):
             self._begin_round(job, progress, root)
         elif job.outcome == "completed":
             self._slim(job, progress, root)
@@ -141,11 +146,11 @@ class Deliveries:
         roots = list(map(self._replication.stored, dict.fromkeys([root, *(each.root for each in job.kept), *pinned])))
         progress.ticket = ticket = self._context.new_ticket()
         progress.begun, progress.begun_at_s = root, self._context.now_s
-        spec, closes = tables.specs[job.id], record.stage == "slim"
+        spec, closes = tables.specs[job.id], _is_clearing(job)
         targets, inputs = self._targets(job), self._replication.stored(spec.inputs)
         rounds = [Round(target=target, ticket=ticket, roots=roots, inputs=inputs, closes=closes) for target in targets]
         for each in rounds:
-            each.seals = record.seals + (record.stage == "shown")
+            each.seals = record.seals + (record.stage == "shown" and not closes)  # then only its output is known
             each.has_other_users = tables.meta.is_shared
             each.follows_unlisted = record.follows_unlisted or not record.owner
             each.other_destinations = [(other.site, other.directory) for other in targets if other is not each.target]
@@ -175,7 +180,7 @@ class Deliveries:
             self._retry_later(progress)
         else:
             progress.retry_at_s = progress.retry_gap_s = 0.0
-        if job.delivery.stage == "slim":
+        if _is_clearing(job):
             if not problem:
                 self._end(job, events.DeliveryOver())
             return
@@ -225,7 +230,7 @@ class Deliveries:
         progress.ticket = None
         progress.finishing.reset()
         if not self._context.apply(job, events.OutputSlimmed(None)):
-            self._end(job, events.DeliveryOver())
+            self._end(job, events.DeliveryOver(awaits_clearing=True))
 
     def _end_copy(self, name: JobId, progress: _Progress) -> None:
         if progress.copying:

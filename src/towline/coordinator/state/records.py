@@ -179,6 +179,7 @@ class DeliveryRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     follows_unlisted: bool = False  # as in `Round`
     seals: int = 0  # how many of its checkpoints have been lent to branches, or have gone missing
     is_cancelled: bool = False  # if the job completes, its delivery is given up at the first problem
+    awaits_clearing: bool = False  # it was shown as completed before its destinations had cleared up
 
 
 NOTHING_DELIVERED = DeliveryRecord()

@@ -18,10 +18,11 @@ def note_round(change: Change, event: events.FilesDelivered) -> None:
         change.ignore()
 
 
-def show_end(change: Change, _: events.DeliveryOver) -> None:
-    if not change.job.awaits_delivery(change.spec):
+def show_end(change: Change, event: events.DeliveryOver) -> None:
+    job = change.job
+    if not (job.awaits_delivery(change.spec) or job.delivery.awaits_clearing):
         return change.ignore()
-    change.job.delivery = replace(change.job.delivery, stage="shown")
+    job.delivery = replace(job.delivery, stage="shown", awaits_clearing=event.awaits_clearing)
 
 
 def give_up(change: Change, _: events.DeliveryGivenUp) -> None:

@@ -358,6 +358,8 @@ class OutputSlimmed(Event):
 class DeliveryOver(Event):
     """The job's end may be shown."""
 
+    awaits_clearing: bool = False
+
 
 class DeliveryGivenUp(Event):
     """The files that have not been delivered stay in the stores."""

@@ -38,6 +38,10 @@ _DIGEST = re.compile(rb"[0-9a-f]{64}")
 _NO_HARD_LINKS = (errno.EPERM, errno.EOPNOTSUPP, errno.ENOSYS)
 
 
+class NothingToClear(Exception):
+    """A job's last round finds that its user has moved the directory away, or that a rerun has taken it over."""
+
+
 @dataclass(slots=True)
 class Draft:
     entry: Entry
@@ -50,17 +54,22 @@ def _set_attributes(fd: int, entry: Entry) -> None:
     os.utime(fd, ns=both_times(entry.stamp[1]))
 
 
-def _open_within_roots(real: bytes, real_roots: Sequence[bytes], user: str) -> int:
+def _open_within_roots(real: bytes, real_roots: Sequence[bytes], order: Round) -> int:
     """A root must exist, since it may be a file system that is not mounted. Only a user's own folder is made."""
     root = next((each for each in real_roots if is_within(real, each)), None)
     if root is None or STATE_NAME in real.split(b"/"):
         raise PermissionError(errno.EACCES, "It does not lie below one of the site's `deliver_roots`")
-    above, _, name = root.rpartition(b"/")
+    (above, _, name), user = root.rpartition(b"/"), order.target.user
     with (
         closing(site_files.open_top()) as top,
         closing(open_directory(top, above)) as parent,
         closing(open_directory(parent, name, made_with=0o700 if name == os.fsencode(user) else None)) as at,
     ):
+        if order.closes:
+            try:
+                os.close(open_directory(at, real[len(root) :] + b"/" + STATE_NAME))
+            except (FileNotFoundError, NotADirectoryError):
+                raise NothingToClear from None
         return open_directory(at, real[len(root) :], made_with=0o777)
 
 
@@ -131,7 +140,7 @@ class Destination:
         if KEYS_PATH.search(os.fsdecode(real)):
             raise PermissionError(errno.EACCES, "It leads into a folder of keys")
         self.is_private = any(is_within(real, real_roots[each]) for each in roots if each.endswith(USER_FIELD))
-        self._top = descriptors.enter_context(closing(_open_within_roots(real, [*real_roots.values()], target.user)))
+        self._top = descriptors.enter_context(closing(_open_within_roots(real, [*real_roots.values()], order)))
         self._all_states = folder(self._top, STATE_NAME, 0o777)
         own = target.owner.encode()  # with ledgers of version 1, that was the folder's whole name
         own = own if status_at(self._all_states, own) else own + b"." + target.site.encode()
@@ -140,6 +149,8 @@ class Destination:
             self.ledger = Ledger(self._state, author, index)
             if index.author.job <= author.job:
                 break
+            if order.closes and not index.is_closed:
+                raise NothingToClear
             if not index.is_closed:
                 raise OSError(f"Job {index.author.job}, a later rerun, has taken the directory over")
         self._drafts, self._pieces = folder(self._state, _DRAFTS, 0o700), folder(self._state, KEPT_PIECES, 0o777)

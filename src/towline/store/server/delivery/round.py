@@ -42,14 +42,17 @@ def _batches(matches: list[Match]) -> Iterator[list[Match]]:
 
 
 class DeliveryRound:
-    def __init__(self, order: Round, destination: Destination, counted: CountedFiles) -> None:
-        self._order, self._destination, self._counted = order, destination, counted
+    def __init__(self, order: Round, destination: Destination, counted: CountedFiles, unrecorded: list[Entry]) -> None:
+        """`unrecorded` outlasts the round. It has the files whose names are synced, and which the ledger refused."""
+        self._order, self._destination, self._counted, self._unrecorded = order, destination, counted, unrecorded
         self._ledger, self._judge = destination.ledger, Judge(order, destination, counted)
         self._problems: dict[bytes, str] = {}
         self._no_room: OSError | None = None
         self._result, self.other_names = Delivered(), OtherNames()
 
     async def deliver(self) -> tuple[Delivered, Offer]:
+        if self._unrecorded:
+            await in_thread(self._record_earlier_names)
         patterns = Patterns(self._order.target.patterns, exclude=[STATE_NAME.decode()])
         tree, in_use = await self._counted.read_listing(self._order.roots[0], patterns)
         matches, opened = await asyncio.to_thread(find_matches, tree, in_use, patterns, self.other_names)
@@ -134,7 +137,23 @@ class DeliveryRound:
 
     def _record(self, entries: list[Entry]) -> None:
         self._destination.sync()
+        self._unrecorded[:] = entries
         self._ledger.add(entries)
+        self._unrecorded.clear()
+
+    def _record_earlier_names(self) -> None:
+        """The room that the ledger reserves is of no use on a file system that copies on write."""
+        ledger = self._ledger
+
+        def is_as_drafted(entry: Entry) -> bool:
+            old = ledger.entries.get(entry.path)
+            is_same = old is not None and (old.state, old.marks, old.stamp) == ("drafted", entry.marks, entry.stamp)
+            return is_same and entry.path not in ledger.sealed
+
+        ledger.load(entry.path for entry in self._unrecorded)
+        if entries := list(filter(is_as_drafted, self._unrecorded)):
+            ledger.add(entries)
+        self._unrecorded.clear()
 
     def _is_small_and_new(self, match: Match) -> bool:
         is_stored = not any(is_in_place(extent.chunk) for extent in match.file.extents)

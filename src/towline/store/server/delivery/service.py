@@ -18,8 +18,8 @@ from towline.store.fleet import Fleet
 from towline.store.in_place import Piece
 from towline.store.server.delivery.changed_pages import Offer
 from towline.store.server.delivery.content import CountedFiles
-from towline.store.server.delivery.destination import Destination
-from towline.store.server.delivery.ledger import Witness
+from towline.store.server.delivery.destination import Destination, NothingToClear
+from towline.store.server.delivery.ledger import Entry, Witness
 from towline.store.server.delivery.matches import OtherNames
 from towline.store.server.delivery.memory import Memory
 from towline.store.server.delivery.round import DeliveryRound
@@ -45,6 +45,7 @@ class _Job:
     turn: asyncio.Lock = field(default_factory=asyncio.Lock)
     newest: tuple[int, int] = (0, 0)  # the term and the ticket
     offers: dict[str, _Offers] = field(default_factory=dict)  # by directory
+    unrecorded: dict[str, list[Entry]] = field(default_factory=dict)  # by directory, as in `DeliveryRound`
 
 
 class DeliveryService:
@@ -91,14 +92,18 @@ class DeliveryService:
             if job.newest > (term, order.ticket):
                 raise StoreError("a later round of the delivery has been ordered")
             try:
-                return await self._carry_out(order, job.offers.setdefault(target.directory, {}))
+                return await self._carry_out(order, job)
+            except NothingToClear:
+                job.offers.pop(target.directory, None)
+                return Delivered()
             except OSError as error:
                 raise StoreError(f"{target.directory} at {self._site}: {error.strerror or error}", "denied") from None
             except Refusal as refusal:
                 raise StoreError(str(refusal), "invalid") from None
 
-    async def _carry_out(self, order: Round, offers: _Offers) -> Delivered:
+    async def _carry_out(self, order: Round, job: _Job) -> Delivered:
         target, others = order.target, order.inputs.sites if order.inputs else []
+        offers = job.offers.setdefault(target.directory, {})
         memory, _ = self._memories.pop(key := (target.owner, target.job, target.directory), (Memory(), 0))
         reader = self._reader_for(list(dict.fromkeys([*order.roots[0].sites, *others])))
         counted = CountedFiles(order.roots, reader, memory, self._pieces)
@@ -107,7 +112,7 @@ class DeliveryService:
         with contextlib.ExitStack() as descriptors:
             destination = await in_thread(Destination, order, roots, private, descriptors, memory.ledger)
             memory.follow(destination.real, is_ledger_as_left=destination.ledger.is_as_left)
-            delivery = DeliveryRound(order, destination, counted)
+            delivery = DeliveryRound(order, destination, counted, job.unrecorded.setdefault(target.directory, []))
             try:
                 if order.closes:
                     offers.clear()
