@@ -1,17 +1,13 @@
 # A script keeps a digest with `tail -f model.log | grep ... > digest &`, stops nothing itself, and the job completes with the digest empty.
 
-**Open.** `tests/known_issues/cases/copy-behind-tail-is-empty/` shows it.
+Found by the tester of batch scripts.
 
-Kind: loss
-Rank: 3
-Area: Launchers
-Promise: docs/jobs.md, "Background processes": "A lone `sleep` or `tail -f` is not waited for." src/towline/pilot/image/leftovers.py, of `grep` behind `tail -f`: "Such a process may still hold lines, so it must not be killed." docs/batch-scripts.md does say that what a script leaves running is killed, and Slurm would kill it too.
-Trigger: That pipeline in a batch script. A plain `tail -f log > copy &` was whole in five tries, also across nodes.
-Expected: The 30 lines, as when `tail` is ended first, which Towline does for a rank's script.
-Got: An empty file, and "grep, tail still ran in the background, and was killed".
-Cause: src/towline/pilot/image/leftovers.py:66-71 kills `tail` and its filter together, so the filter never writes its buffer. Seen.
-Repeats: 2 of 2
-Control: With `grep --line-buffered` the digest is whole.
-Known: It was on the list of bugs without a script.
-Fix: At a batch script's end too, end the idle tools first, and then let the filters finish.
-Found by: the tester of batch scripts
+**Cause.** At a script's end, `tail` and its filter were killed together, so the filter never wrote its buffer.
+
+**Fix.** `pilot/image/filters.py` lets `tail -f` catch up, ends it and any `sleep` that holds a filter's pipe, and lets the filters finish. The shells
+around them are killed first, or `(tail -f log | grep -q NaN; touch stop) &` would go on to its next command. Ending every writer in this way was not
+taken: `tar c out | gzip >out.tgz &` would then leave a sound archive of a part of the data.
+
+**Test.** `tests/pilot/test_step_ends.py`.
+
+**For users.** A file that a batch script wrote with `tail -f log | filter >file &` may be short or empty, and can be made again from the log.

@@ -1,17 +1,17 @@
 # A script passes its output through a loop that dates each line, and the job completes with most of its log missing.
 
-**Open.** `tests/known_issues/cases/slow-log-filter-is-cut-short/` shows it.
+Found by the tester of batch scripts. With one `date` for each line, 877 of 5,000 lines were kept.
 
-Kind: loss
-Rank: 3
-Area: Launchers
-Promise: docs/batch-scripts.md: "`>log` and `| tee` work". src/towline/pilot/image/leftovers.py: "A process whose input has ended, such as a script's `tee`, is writing its last lines." The page does say that what a script leaves running is killed, and Slurm would kill it too.
-Trigger: `exec > >(while read line; do ...; done > dated.log)`, where the loop needs over 10 s for what is left in the pipe at the script's end.
-Expected: The whole log, whose last line says how the model ended.
-Got: The filter gets 10 s and is killed while it still makes progress. With one `date` for each line, 877 of 5,000 lines were kept.
-Cause: src/towline/pilot/image/leftovers.py:58-63 waits for a fixed `_CATCH_UP_S`. Seen.
-Repeats: 2 of 2
-Control: With a filter that needs under 10 s, the log is whole.
-Known: It was on the list of bugs without a script.
-Fix: Wait for a filter whose input has ended for as long as it goes on reading, up to `--linger`.
-Found by: the tester of batch scripts
+**Cause.** A filter whose input had ended got a fixed 10 s.
+
+**Fix.** `pilot/image/filters.py` waits while a filter makes progress, up to `--linger`, and gives up after 10 s without any. A backlog that shrinks
+is progress, even if a daemon still holds the pipe. So is any work of a filter whose input ended with the script, since `awk` and `sort` read all of
+it first. Counting the work of every process with an ended pipe was not taken: a monitor that was started as `python - <<END &` has one too, and would
+hold the job for 15 minutes. So the node notes which pipes end while the script runs.
+
+**Cost.** A job can end later, by `--linger` at most. What still runs then is killed, and `history` names it. The node looks at the script's processes
+four times a second, or less often if that would take over 0.5% of a core. If the script has failed, a checkpoint that begins during the wait ends it.
+
+**Test.** `tests/pilot/test_step_ends.py`.
+
+**For users.** A log that a batch script passed through a slow filter, as with `exec > >(...)`, may lack its end.

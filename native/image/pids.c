@@ -20,9 +20,10 @@ static struct {
 } table;
 _Static_assert(offsetof(typeof(table), pair[1]) == 16, "pilot/process/pids.py reads and writes pairs of ints");
 
-/* Until the first restore, the next `count` host ids from `first_host` on are shown from `first` on, to be short. */
+/* Until the first restore, the next `count` host ids from `first_host` on are shown from `first` on, to be short.
+ * A node without a generation of its own shows the others of the next `share_count` from `share_first` on. */
 static struct id_window {
-    int first_host, host_limit, first, count;
+    int first_host, host_limit, first, count, share_first, share_count;
 } window;
 
 static long open_table(int flags) {
@@ -38,7 +39,7 @@ void load_pids(void) {
     table.count = bytes > 0 ? (bytes - 1) / sizeof(struct id_pair) : 0; /* all but the two leading numbers */
     if (table.generation < 0) abort();
     memset(&window, 0, sizeof window);
-    if (table.generation && !table.count) read_file(RUN_DIR "/pid-window", &window, sizeof window);
+    if (table.generation) read_file(RUN_DIR "/pid-window", &window, sizeof window);
 }
 
 void publish_thread_id(int program_tid) {
@@ -54,6 +55,7 @@ int program_pid(int pid) {
         if (table.pair[i].host == pid) return table.pair[i].program;
     int offset = pid - window.first_host + (pid < window.first_host ? window.host_limit : 0);
     if (offset < window.count) return window.first + offset;
+    if (offset < window.share_count) return window.share_first + offset;
     return pid | (unsigned)table.generation << HOST_PID_BITS;
 }
 
@@ -66,6 +68,8 @@ int host_pid(int pid) {
     if (window.count && pid < NOBODY) return pid; /* from a static program or a raw call; none can be stale yet */
     if (pid >= window.first && pid - window.first < window.count)
         return (window.first_host + pid - window.first) % window.host_limit;
+    if (pid >= window.share_first && pid - window.share_first < window.share_count)
+        return (window.first_host + (pid - window.share_first)) % window.host_limit;
     return pid >> HOST_PID_BITS == table.generation ? pid & (NOBODY - 1) : NOBODY;
 }
 

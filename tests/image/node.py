@@ -48,6 +48,8 @@ class Job:
     cpu_flags: list = field(default_factory=list)
     stdin: str | None = None
     repeats: int = 0
+    node: int = 0
+    nodes: int = 0  # that the job is said to have
     id: str = field(default_factory=lambda: str(secrets.randbits(48)))  # other tests' jobs share /dev/shm
     epoch: int = 1
     checkpoint: str = "process"
@@ -74,14 +76,14 @@ class Job:
             incarnation=Incarnation(self.id, self.epoch),
             user="",
             spec=self.spec,
-            nodes=[],
+            nodes=[None] * self.nodes,
             input_sites=[],
             cpu_flags=self.cpu_flags,
         )
         launch.repeats, launch.level = self.repeats, LEVEL
         context = NodeContext(
             **dict.fromkeys(NodeContext.__dataclass_fields__)
-            | {"launch": launch, "node": 0, "data_dir": node, "cache_dir": node / "cache"}
+            | {"launch": launch, "node": self.node, "data_dir": node, "cache_dir": node / "cache"}
             | {"run_dir": (run_dir := RunPath(self.run_dir))}
             | {"page": NodePage(run_dir), "reader": self.store, "break_off": self.broken.append}
             | {"fence": NoFence()}

@@ -8,18 +8,11 @@ from tests.image.test_parking import hidden_pause_lasts
 from tests.known_issues.runner import known_issue
 from tests.pilot.test_moves import damage_store, started_with_data
 from tests.support.rig import Rig
-from towline.pilot.process.pids import PidTable, first_generation, next_generation
 from towline.store.api import StoreError
 
 
 def in_a_loop(test):
     return functools.wraps(test)(lambda *args, **kwargs: asyncio.run(test(*args, **kwargs)))
-
-
-@known_issue("many-nodes-share-process-ids")
-def test_300_like_nodes_with_young_processes_give_out_different_ids_after_a_move():
-    held = [first_generation(node) for node in range(300)]
-    return len({PidTable(next_generation(node, held[-1], held)).program_pid(1000) for node in range(300)}) == 300
 
 
 @known_issue("checkpoint-ends-undecoded-wait")

@@ -67,3 +67,35 @@ async def test_a_planned_steps_own_sigkill_is_the_programs_failure(rig, where):
         spec = await rig.spec(1, "sh", "-c", command, batch=where == "batch")
     end = await rig.launch(spec, await rig.add_nodes("a")).report(Exited | Broken)
     assert isinstance(end, Exited) and "signal 9" in end.failure
+
+
+async def test_filters_behind_idle_tools_write_their_last_lines_and_nothing_else_goes_on(rig):
+    script = """
+        seq 30 >log; exec 3> >(gzip >held.gz)
+        tail -n +1 -f log | grep 1 | sort -r >digest &
+        (tail -f log | grep -q NaN; touch wrong.1) &
+        tail -f log | { grep -q NaN; touch wrong.2; } &
+        (sleep 1000; touch wrong.3) &
+        exec 4>&3 3>&-; echo held >&4; exec 4>&-
+        { echo part; perl -e sleep; } | sort >partial &
+        settled() { [ "$(pgrep -c -s 0 -r S -x "$1")" = "$2" ]; }
+        until settled tail 3 && settled grep 3 && settled sleep 1 && settled perl 1; do sleep 0.1; done
+    """
+    after = "wc -l <digest; zcat held.gz; wc -c <partial; echo wrong.*"
+    exited, stdout, stderr = await outcome(rig, 1, script, sites="a", after=after)
+    assert (exited.failure, stdout) == (None, "12\nheld\n0\nwrong.*\n"), stderr
+
+
+@pytest.mark.parametrize(
+    "loop", ["while read line; do sleep 1; echo $line; done", "for line in $(cat); do sleep 1; echo $line; done"]
+)
+async def test_a_slow_filter_is_waited_for_and_a_monitor_is_not(rig, loop):
+    script = f"echo 'while sleep 0.1; do :; done' | sh & srun sleep 3; exec > >({loop}); echo 1; seq 2 14"
+    _, stdout, _ = await outcome(rig, 1, script + "; exit", sites="a")
+    assert stdout.split() == list(map(str, range(1, 15)))
+
+
+async def test_a_filter_clears_its_backlog_although_a_daemon_holds_its_pipe(rig):
+    loop = "while read line; do sleep 0.2; echo $line; done"
+    script = f"exec > >({loop}); {sys.executable} -c 'import signal; signal.pause()' & seq 9; exit"
+    assert (await outcome(rig, 1, script, sites="a"))[1].split() == list("123456789")

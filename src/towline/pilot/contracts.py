@@ -185,6 +185,9 @@ class Ranks(Protocol):
     def leftovers(self, ranks: Collection[int] | None = None) -> list[int]:
         """The processes whose parents have ended, and their offspring. Without `ranks`, those of all."""
 
+    async def let_filters_finish(self, ranks: Collection[int]) -> None:
+        """Before `kill`: waits for those of their leftovers that are writing the last of what a pipe gave them."""
+
     async def kill(self, ranks: Collection[int]) -> list[str]:
         """Returns once all their processes are dead, with the names of those that were in the background."""
 

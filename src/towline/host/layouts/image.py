@@ -223,6 +223,8 @@ class IdWindow(ctypes.Structure):
         ("host_limit", ctypes.c_int32),
         ("first", ctypes.c_int32),
         ("count", ctypes.c_int32),
+        ("share_first", ctypes.c_int32),
+        ("share_count", ctypes.c_int32),
     ]
 
 

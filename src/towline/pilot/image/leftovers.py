@@ -7,9 +7,7 @@ wait that is too long: see `pilot/lead/linger.py`.
 import asyncio
 import contextlib
 import os
-import select
 import signal
-import stat
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
@@ -17,11 +15,16 @@ from towline.pilot.image.standard_tools import follows_names, is_behind, is_copi
 from towline.pilot.process import procfs
 from towline.protocol.jobs import JobSpec
 
+DEFAULT_LINGER_S = 900.0
 POLL_S = 0.05
 _POLLS_PER_SEARCH = 10
 _CATCH_UP_S = 10.0
 _NEW_FILE_S = 1.5  # `tail -F` looks for one every second
 _READ_CALLS = (b"0", b"19")  # read and readv
+
+
+def linger_s(spec: JobSpec) -> float:
+    return DEFAULT_LINGER_S if spec.linger_s is None else spec.linger_s
 
 
 def waits_for_all(spec: JobSpec) -> bool:
@@ -53,29 +56,12 @@ async def let_catch_up(pids: list[int]) -> None:
         await asyncio.sleep(POLL_S)
 
 
-async def let_filters_finish(find: Callable[[], list[int]]) -> None:
-    """Before a kill. A process whose input has ended, such as a script's `tee`, is writing its last lines."""
-    for _ in range(round(_CATCH_UP_S / POLL_S)):
-        if not any(map(_input_has_ended, find())):
-            return
-        await asyncio.sleep(POLL_S)
-
-
 async def next_to_kill(pids: list[int]) -> list[int]:
     """A script's copier comes last, once it has copied all that the others wrote."""
     if others := [pid for pid in pids if not is_copier(pid)]:
         return others
     await let_catch_up(pids)
     return pids
-
-
-def _input_has_ended(pid: int) -> bool:
-    with contextlib.suppress(OSError):
-        if stat.S_ISFIFO(os.stat(path := f"/proc/{pid}/fd/0").st_mode):
-            with open(os.open(path, os.O_RDONLY | os.O_NONBLOCK), "rb") as pipe:
-                (hang_ups := select.poll()).register(pipe, select.POLLHUP)
-                return bool(hang_ups.poll(0))
-    return False
 
 
 def only_wait_for_idle_tools(pids: list[int]) -> bool:
@@ -85,11 +71,11 @@ def only_wait_for_idle_tools(pids: list[int]) -> bool:
     """
     with contextlib.suppress(OSError):
         tools = set(filter(is_idle_tool, pids))
-        return all(_waits_on_pipe(pid) and tools.isdisjoint(procfs.children(pid)) for pid in set(pids) - tools)
+        return all(waits_on_pipe(pid) and tools.isdisjoint(procfs.children(pid)) for pid in set(pids) - tools)
     return False
 
 
-def _waits_on_pipe(pid: int) -> bool:
+def waits_on_pipe(pid: int) -> bool:
     number, *arguments = procfs.read(pid, "syscall").split()
     is_reading = number in _READ_CALLS and procfs.table(pid, "status")[b"Threads"].strip() == b"1"
     return is_reading and procfs.link(pid, f"fd/{int(arguments[0], 16)}").startswith(b"pipe:")

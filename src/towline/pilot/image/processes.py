@@ -31,17 +31,19 @@ from towline.pilot.image.capture import (
     check_nothing_is_shared,
 )
 from towline.pilot.image.copies import Copies
+from towline.pilot.image.filters import Filters
 from towline.pilot.image.frozen import FrozenImages, StoredPages
 from towline.pilot.image.isolation import Isolation
 from towline.pilot.image.leftovers import (
     POLL_S,
     Leftovers,
     let_catch_up,
-    let_filters_finish,
+    linger_s,
     names_of,
     next_to_kill,
     waits_for_all,
 )
+from towline.pilot.image.node_ids import NodeIds
 from towline.pilot.image.open_files import Identity, NodeFiles, OpenFiles, identity
 from towline.pilot.image.parking import Parked, park_all
 from towline.pilot.image.paths import LazyFiles, Roots, StablePaths
@@ -55,7 +57,8 @@ from towline.pilot.image.suspended import Suspensions
 from towline.pilot.image.tasks import to_the_end
 from towline.pilot.process import layout, owner, procfs
 from towline.pilot.process.node_objects import NodeObjects
-from towline.pilot.process.pids import PidTable, Window, first_generation, generations_of, next_generation, rank_of
+from towline.pilot.process.pid_shares import blocks_of
+from towline.pilot.process.pids import PidTable, generations_of, rank_of
 from towline.pilot.software import JobSoftware
 from towline.pilot.software.bundles import read_settings
 from towline.protocol.base import Digest
@@ -92,6 +95,7 @@ class _Rank:
     ids: owner.Owner = field(default_factory=owner.present)
     time: clocks.RankClocks = field(default_factory=clocks.RankClocks)
     leftovers: Leftovers = field(default_factory=Leftovers)
+    filters: Filters = field(init=False)
     finishing: asyncio.Task[int] = field(init=False)
 
     @property
@@ -175,8 +179,7 @@ class Processes:
         self._stored_pages = StoredPages()
         self._objects = NodeObjects(context.run_dir, context.fence)
         self._names = SharedMemoryNames(context)
-        self._generation = first_generation(context.node)
-        self._window: Window | None = None
+        self._ids = NodeIds(context)
         self._saved: SavedNodes | None = None
         self._isolation = Isolation(context.fence)
         self._ranks: dict[int, _Rank] = {}
@@ -219,12 +222,7 @@ class Processes:
             env.pop("LD_LIBRARY_PATH", None)
         env |= {name: value for name, value in start.env.items() if value}
         self._names.begin()
-        context, pids = self._context, PidTable(self._generation)
-        if self._generation and self._saved is None:
-            self._window = self._window or Window.of(context.node, len(context.launch.nodes), self._rank_parent.pid)
-            pids.window = self._window
-            pids.window.publish(context.run_dir)
-        if self._generation:
+        if (pids := self._new_pid_table()).generation:
             pids.publish(self._context.run_dir, rank)
         step, settings = self._step_of(rank), self._settings
         if step and step.inherited:
@@ -237,14 +235,15 @@ class Processes:
             self._patience.program_started()
         self._adopt(rank, _Rank(pid, ending, _identities(stdio), flags, pids), stdio)
 
+    def _new_pid_table(self) -> PidTable:
+        return self._ids.new_table(self._saved, self._rank_parent.pid)
+
     async def saved_ranks(self, saved: Sequence[Digest]) -> Collection[int]:
         return (await self._read_nodes(saved)).manifests.keys()
 
     async def _read_nodes(self, saved: Sequence[Digest]) -> SavedNodes:
         if self._saved is None:
-            nodes = self._saved = await read_nodes(self._context.reader, saved)
-            held, alive = nodes.generations_held, nodes.generations_alive
-            self._generation = next_generation(self._context.node, nodes.last_generation, held, held - alive)
+            self._saved = await read_nodes(self._context.reader, saved)
         return self._saved
 
     async def load(
@@ -262,6 +261,7 @@ class Processes:
             ids = [each.pid for image in images.values() for each in image.processes]
             is_other_account = any(image.owner not in (None, owner.present()) for image in images.values())
             self._lazy_files.note_restored_ids(ids, is_other_account=is_other_account)
+        pids = self._new_pid_table()
         restoration = Restoration(
             self._context,
             self._rank_parent,
@@ -269,13 +269,14 @@ class Processes:
             self._copies,
             self._names,
             self._threads,
-            self._generation,
+            pids.generation,
+            pids.window,
             bind,
         )
 
         async def load_rank(rank: int, image: RankImage) -> None:
             ended: asyncio.Future[int] = asyncio.get_running_loop().create_future()
-            entry = _Rank(0, ended, _identities(stdio[rank]), image.cpu_flags, PidTable(self._generation))
+            entry = _Rank(0, ended, _identities(stdio[rank]), image.cpu_flags, self._new_pid_table())
             if image.processes:
                 entry.ids = image.owner or entry.ids
                 owner.publish(self._context.run_dir, rank, entry.ids)
@@ -305,6 +306,9 @@ class Processes:
         self._ranks[rank] = entry
         is_awaited = not (step := self._step_of(rank)) or step.background != "killed"
         entry.leftovers = Leftovers(is_awaited, is_awaited and waits_for_all(self._context.launch.spec))
+        entry.filters = Filters(
+            lambda: self.leftovers([rank]), lambda: self.can_run, linger_s(self._context.launch.spec)
+        )
         pipes = [fd for fd in (_fds(stdio)[1:] if stdio else ()) if stat.S_ISFIFO(os.fstat(fd).st_mode)]
         read_ends = [os.open(f"/proc/self/fd/{fd}", os.O_RDONLY | os.O_NONBLOCK) for fd in pipes]
         entry.finishing = asyncio.create_task(self._finish(rank, entry.ending, read_ends))
@@ -339,13 +343,18 @@ class Processes:
         try:
             for fd in read_ends:
                 hang_ups.register(fd, select.POLLHUP)
+            if (step := self._step_of(rank)) and step.is_serial and step.background == "killed":
+                entry = self._ranks[rank]
+                await entry.filters.watch(ending, lambda: [*_with_offspring([entry.pid]), *self.leftovers([rank])])
             if (status := await ending) == 0 and self._leaves_helpers(rank):
                 await self._finish_before(rank, is_output_held)
             elif status == 0:
                 await self._ranks[rank].leftovers.wait(lambda: self._left_by(rank), is_output_held)
             elif self._context.launch.spec.queue and not self._are_dead and any(map(is_copier, self.leftovers([rank]))):
-                await let_filters_finish(lambda: self.leftovers([rank]))  # the script's last lines say why it failed
+                # The script's last lines say why it failed. A cut waits for this status, and so cannot be awaited.
+                await self._ranks[rank].filters.let_finish(outlasts_cuts=False)
                 await let_catch_up(self.leftovers([rank]))
+            self._ids.check()
             return status
         finally:
             for fd in read_ends:
@@ -389,6 +398,10 @@ class Processes:
     def leftovers(self, ranks: Collection[int] | None = None) -> list[int]:
         return _with_offspring(self._orphans() if ranks is None else self._orphans_of(ranks)[0])
 
+    async def let_filters_finish(self, ranks: Collection[int]) -> None:
+        if self.leftovers(ranks):
+            await together(self._ranks[rank].filters.let_finish(outlasts_cuts=True) for rank in ranks)
+
     def _orphans_of(self, ranks: Collection[int]) -> tuple[list[int], bool]:
         """Also whether that is sure: a process shows no variables while it starts or ends."""
         sessions, found, is_sure = {self._ranks[rank].pid for rank in ranks}, [], True
@@ -406,7 +419,7 @@ class Processes:
         while self._parked.remotes:  # a cut is still reading their memory
             await asyncio.sleep(POLL_S)
         entries, unsure_looks = [self._ranks[rank] for rank in ranks], 0
-        names = names_of(self.leftovers(ranks))
+        names = sorted(set(names_of(self.leftovers(ranks))).union(*(entry.filters.killed for entry in entries)))
         for entry in entries:
             entry.leftovers.waits_for_output = entry.leftovers.waits_for_others = False
         while True:
@@ -520,8 +533,10 @@ class Processes:
                 await self._capture(ranks, files)
             else:
                 await self._capture_to_buffers(ranks, files, frozen.buffers)
-            alive = (each for rank in ranks for each in rank.ids(self._ranks[rank.rank].pids))
-            node.generations_alive = sorted(generations_of(alive))
+            alive = [each for rank in ranks for each in rank.ids(self._ranks[rank.rank].pids)]
+            node.generations_alive, node.blocks_alive = sorted(generations_of(alive)), sorted(blocks_of(alive))
+            if problem := self._ids.check():
+                raise CannotCut(problem)
         except BaseException as error:
             frozen.discard()
             if isinstance(error, CannotCut):
@@ -546,7 +561,8 @@ class Processes:
 
     def _empty_node(self) -> NodeImages:
         held = {each for entry in self._ranks.values() for each in entry.pids.generations_held}
-        return NodeImages(version=IMAGE_VERSION, ranks={}, generation=self._generation, generations_held=sorted(held))
+        generation = self._new_pid_table().generation
+        return NodeImages(version=IMAGE_VERSION, ranks={}, generation=generation, generations_held=sorted(held))
 
     def _empty_capture(self, rank: int, entry: _Rank, files: NodeFiles) -> CapturedRank:
         image = RankImage(
@@ -633,6 +649,7 @@ class Processes:
             self._parked = Parked()
 
     async def close(self) -> None:
+        await self._ids.close()
         await self._rank_parent.close()
         self._are_dead = True
         self._names.close()

@@ -230,6 +230,7 @@ class NodeImages(Record):
     generation: int = 0  # of the ids of the node's new processes
     generations_held: list[int] | None = None  # by any id that its ranks may have
     generations_alive: list[int] | None = None  # by those of its processes, groups and threads; None: by any
+    blocks_alive: list[int] = []  # the same in finer steps: see pilot/process/pid_shares.py
     small_ranks: dict[int, bytes] = {}  # each a whole `RankImage`, since a store's time goes by the number of manifests
 
 

@@ -32,7 +32,7 @@ from towline.pilot.image.sharing import stretches_in_common
 from towline.pilot.image.tree import Tree
 from towline.pilot.image.writable_files import WritableFiles, set_status
 from towline.pilot.process import layout
-from towline.pilot.process.pids import GENERATIONS_OF_VERSION_5, PidTable, generations_of, next_generation
+from towline.pilot.process.pids import GENERATIONS_OF_VERSION_5, PidTable, Window, generations_of, next_generation
 from towline.pilot.process.remote_process import Call, RemoteProcess
 from towline.protocol.base import Digest
 from towline.store.api import Reader
@@ -52,6 +52,7 @@ class SavedNodes:
     last_generation: int
     generations_held: set[int]
     generations_alive: set[int] = field(default_factory=set)
+    blocks_alive: set[int] = field(default_factory=set)
 
 
 async def read_nodes(reader: Reader, saved: Sequence[Digest]) -> SavedNodes:
@@ -65,6 +66,7 @@ def sum_of(summaries: Iterable[bytes]) -> bytes:
         sorted(nodes.generations_held),
         sorted(nodes.generations_alive),
     )
+    summary.blocks_alive = sorted(nodes.blocks_alive)
     return msgspec.msgpack.encode(summary)
 
 
@@ -77,6 +79,7 @@ def _decode_nodes(payloads: Iterable[bytes]) -> SavedNodes:
         held = GENERATIONS_OF_VERSION_5 if node.generations_held is None else node.generations_held
         nodes.generations_held.update(held)
         nodes.generations_alive.update(held if node.generations_alive is None else node.generations_alive)
+        nodes.blocks_alive.update(node.blocks_alive)
     return nodes
 
 
@@ -116,6 +119,7 @@ class Restoration:
     names: SharedMemoryNames
     threads: Executor
     generation: int
+    window: Window
     bind: Callable[[int, int], None]  # as for `Ranks.load`
     writable: WritableFiles = field(default_factory=WritableFiles)
     trees: list[Tree] = field(default_factory=list)
@@ -158,7 +162,7 @@ class Restoration:
             }
             # The node's own is passed over only if there are more nodes than free generations, and this rank holds it.
             generation = next_generation(0, self.generation - 1, generations_of(restored.values()))
-            pids = PidTable(generation, image.restores + 1, restored)
+            pids = PidTable(generation, image.restores + 1, restored, self.window)
             pids.publish(self.context.run_dir, rank)
             descriptors = [(remotes[known], state.descriptors) for known, state in states.items()]
             await self.roots.expect_reopening(image.files)

@@ -94,8 +94,8 @@ def is_copier(pid: int) -> bool:
 def is_behind(pid: int) -> bool:
     """Whether it is a `tail` or a script's copier that has yet to copy some of what its files hold."""
     with contextlib.suppress(OSError):
-        if is_copier(pid) and procfs.read(pid, "syscall").startswith(_WRITE_CALL):
-            return True
         copies = is_copier(pid) or _tool_of(pid) == b"tail"
+        if copies and procfs.read(pid, "syscall").startswith(_WRITE_CALL):
+            return True
         return copies and not (_has_read_all(pid) and procfs.stat(pid).state == b"S")
     return False

@@ -10,12 +10,12 @@
 import asyncio
 from collections.abc import Callable, Collection, Sequence
 
+from towline.pilot.image import leftovers
 from towline.pilot.lead.gang import Gang
 from towline.protocol.gang import AreLeftoversIdle, EndIdleTools, Failure, StepState, StopWaiting
 from towline.protocol.levels import Since
 from towline.protocol.orders import Lingering, Report
 
-DEFAULT_LINGER_S = 900.0
 _LAST_LINES_S = 5.0
 _TICK_S, _LOOK_S = 0.25, 1.0
 _MOST_NAMES = 5
@@ -35,7 +35,7 @@ def awaited_names(states: Sequence[StepState]) -> str:
 async def limit_wait(nodes: Gang, awaited: Callable[[], str], report: Callable[[Report], None]) -> Failure | None:
     """Returns when nothing is `awaited` any more, or with the job's failure."""
     own, launch, reported = nodes.own, nodes.launch, ""
-    linger_s = DEFAULT_LINGER_S if launch.spec.linger_s is None else launch.spec.linger_s
+    linger_s = leftovers.linger_s(launch.spec)
     try:
         while names := awaited():
             if names != reported:

@@ -26,7 +26,6 @@ from towline.pilot.image import Processes, handlers
 from towline.pilot.image.leftovers import (
     end_idle_tools,
     let_catch_up,
-    let_filters_finish,
     names_of,
     only_wait_for_idle_tools,
 )
@@ -382,7 +381,7 @@ class RankProcesses:
         """Before the step's end, or the job's: gives what copies output in the background time for its last lines."""
         ranks = self._members_of(each) if each and each.step.request else None
         if each and each.step.background == "killed":
-            await let_filters_finish(lambda: self.processes.leftovers(self._members_of(each)))
+            await self.processes.let_filters_finish(self._members_of(each))
         await let_catch_up(self.processes.leftovers(ranks) if self._statuses else [])
         if not each and self._statuses and not self._parked and any(map(is_copier, self.processes.leftovers())):
             await self.processes.kill(self._steps.by_number[MAIN].processes)  # what a failed script has left

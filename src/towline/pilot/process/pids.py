@@ -1,7 +1,8 @@
 """The process and thread ids that a program knows, which stay the same across restores. Mirrors native/image/pids.c.
 
 An id is the host's, below a generation. Each node of each incarnation has a generation of its own, so that no two
-processes of a job have one id: they share $TMPDIR, and name files after their ids.
+processes of a job have one id: they share $TMPDIR, and name files after their ids. For a job with too many nodes
+for that, see `pid_shares.py`.
 """
 
 import re
@@ -19,51 +20,73 @@ from towline.pilot.run_directory import RunPath
 
 MAX_PROCESSES = 1023  # of one rank; the rank parent takes one more entry
 _RANK_VARIABLE = re.compile(rb"(?:^|\0)TOWLINE_RANK=(-?\d+)\0")
-_PAIR, _WINDOW = packer(native.IdPair, "program host"), packer(native.IdWindow, "first_host host_limit first count")
+_PAIR = packer(native.IdPair, "program host")
+_WINDOW = packer(native.IdWindow, "first_host host_limit first count share_first share_count")
 _HOST_PID_BITS = native.HOST_PID_BITS
 NOBODY = native.NOBODY  # above all of the kernel's ids. The library gives it for one that is stale
 _GENERATIONS = 511  # and 0, which leaves the host's ids as they are, and so is never for a restored rank
 _SHORT_IDS, _WINDOW_FILE = range(NOBODY + 1, 10**7), "pid-window"
+SHORT_GENERATIONS = {each >> _HOST_PID_BITS for each in _SHORT_IDS[::NOBODY]}
 GENERATIONS_OF_VERSION_5 = range(256)  # such an image does not say which it holds
 
 
 def first_generation(node: int) -> int:
     """The first node keeps the host's ids."""
-    return node and next_generation(node - 1, 0, generations_of(_SHORT_IDS[:: 1 << _HOST_PID_BITS]))
+    return node and next_generation(node - 1, 0, SHORT_GENERATIONS)
 
 
 class Window(NamedTuple):
     """At a job's start, so many of a node's next ids have at most seven digits, like any of Linux's own.
 
     Programs make room for no more in a file's name. The first is random, as programs take seeds from their ids.
+    A node without a generation of its own takes its further ids from its share, at the start and after any restore.
     """
 
     first_host: int = 0
     host_limit: int = 0
     first: int = 0
     size: int = 0
+    share_first: int = 0
+    share_size: int = 0
+
+    @classmethod
+    def empty(cls, next_host_pid: int) -> "Window":
+        return cls(next_host_pid, int(Path("/proc/sys/kernel/pid_max").read_text()))
 
     @classmethod
     def of(cls, node: int, nodes: int, next_host_pid: int) -> "Window":
-        host_limit, share = int(Path("/proc/sys/kernel/pid_max").read_text()), len(_SHORT_IDS) // (nodes - 1)
+        host_limit, share = cls.empty(next_host_pid).host_limit, len(_SHORT_IDS) // (nodes - 1)
         skipped = secrets.randbelow(share // 4 + 1)
         return cls(
             next_host_pid, host_limit, _SHORT_IDS[(node - 1) * share + skipped], min(share - skipped, host_limit)
         )
+
+    @property
+    def ranges(self) -> list[range]:
+        parts = ((self.first, self.size), (self.share_first, self.share_size))
+        return [range(first, first + size) for first, size in parts if size]
 
     def publish(self, run_dir: RunPath) -> None:
         if not (path := run_dir / _WINDOW_FILE).exists():  # or else processes may be reading it
             path.write_bytes(_WINDOW.pack(*self))
 
 
-def next_generation(node: int, last: int, held: Collection[int], of_ended: Collection[int] = ()) -> int:
+def generations_after(last: int) -> list[int]:
+    return [(last + step) % _GENERATIONS + 1 for step in range(_GENERATIONS)]
+
+
+def free_generations(last: int, held: Collection[int], of_ended: Collection[int] = ()) -> list[int]:
     """They go round, so that the id of a process that has ended names nobody for as long as possible.
 
     Those of `held` that are `of_ended` processes alone are given out again if there are too few others.
     """
-    in_turn = [(last + step) % _GENERATIONS + 1 for step in range(_GENERATIONS)]
+    in_turn = generations_after(last)
     free = [generation for generation in in_turn if generation not in held]
-    free = free + [generation for generation in in_turn if generation in of_ended] or in_turn
+    return free + [generation for generation in in_turn if generation in of_ended]
+
+
+def next_generation(node: int, last: int, held: Collection[int], of_ended: Collection[int] = ()) -> int:
+    free = free_generations(last, held, of_ended) or generations_after(last)
     return free[node % len(free)]
 
 
@@ -81,22 +104,23 @@ class PidTable:
     @property
     def generations_held(self) -> set[int]:
         first_and_last = (self.window.first, self.window.first + self.window.size)
-        return {self.generation, *generations_of([*self.restored.values(), *first_and_last])}
+        return {self.generation, *generations_of([*self.restored.values(), *first_and_last, self.window.share_first])}
 
     def program_pid(self, host_pid: int) -> int:
-        if (
-            self.window.size
-            and (offset := (host_pid - self.window.first_host) % self.window.host_limit) < self.window.size
-        ):
-            return self.window.first + offset
-        return self.restored.get(host_pid, host_pid | self.generation << _HOST_PID_BITS)
+        if host_pid in self.restored:
+            return self.restored[host_pid]
+        for ids in self.window.ranges:
+            if (offset := (host_pid - self.window.first_host) % self.window.host_limit) < len(ids):
+                return ids[offset]
+        return host_pid | self.generation << _HOST_PID_BITS
 
     def host_pid(self, pid: int) -> int:
         """An id that is not of this table stays as it is."""
-        if 0 <= (offset := pid - self.window.first) < self.window.size:
-            return (self.window.first_host + offset) % self.window.host_limit
-        of_generation = pid % NOBODY if pid >> _HOST_PID_BITS == self.generation else pid
-        return next((host_pid for host_pid, known in self.restored.items() if known == pid), of_generation)
+        unrestored = pid % NOBODY if pid >> _HOST_PID_BITS == self.generation else pid
+        for ids in self.window.ranges:
+            if pid in ids:
+                unrestored = (self.window.first_host + pid - ids.start) % self.window.host_limit
+        return next((host_pid for host_pid, known in self.restored.items() if known == pid), unrestored)
 
     @classmethod
     def of_process(cls, pid: int) -> "PidTable":
@@ -106,7 +130,7 @@ class PidTable:
         run_dir = RunPath(Path(f"/proc/{pid}/fd/{RUN_DIR_FD}"))
         (generation, _), *pairs = _PAIR.iter_unpack(_path(run_dir, rank).read_bytes())
         table = cls(generation, restored={host_id: program_id for program_id, host_id in pairs})
-        if not pairs and (run_dir / _WINDOW_FILE).exists():
+        if (run_dir / _WINDOW_FILE).exists():
             table.window = Window(*_WINDOW.unpack((run_dir / _WINDOW_FILE).read_bytes()))
         return table
 

@@ -1,0 +1,154 @@
+"""Lets the filters that a script leaves behind write their last lines, before all that it has left is killed.
+
+A *filter* is a process whose stdin is a pipe, such as the script's `tee`, or `grep` behind `tail -f`. Only `tail -f`
+and `sleep` are ended for a filter's sake. Ending any other writer would have a part of its data pass for the whole.
+"""
+
+import asyncio
+import contextlib
+import fcntl
+import os
+import select
+import signal
+import stat
+import termios
+import time
+from collections.abc import Callable
+from typing import NamedTuple
+
+from towline.pilot.image.leftovers import POLL_S, let_catch_up, names_of, waits_on_pipe
+from towline.pilot.image.standard_tools import is_behind, is_idle_tool
+from towline.pilot.process import procfs
+
+_STANDSTILL_S = 10.0
+_LOOK_S, _REST_PER_LOOK = 0.25, 200
+_OWN_TIME_FIELDS = (14, 15)  # of /proc/PID/stat
+_WAIT_CALLS = (b"61 ", b"247 ")  # wait4 and waitid
+
+
+class _Input(NamedTuple):
+    pipe: int  # its inode
+    has_ended: bool
+    unread_bytes: int
+
+
+def _input_of(pid: int) -> _Input | None:
+    with contextlib.suppress(OSError):
+        if stat.S_ISFIFO(os.stat(path := f"/proc/{pid}/fd/0").st_mode):
+            with open(os.open(path, os.O_RDONLY | os.O_NONBLOCK), "rb") as pipe:
+                (hang_ups := select.poll()).register(pipe, select.POLLHUP)
+                unread = int.from_bytes(fcntl.ioctl(pipe, termios.FIONREAD, bytes(4)), "little")
+                return _Input(os.fstat(pipe.fileno()).st_ino, bool(hang_ups.poll(0)), unread)
+    return None
+
+
+def _work_of(pid: int) -> object:
+    """It changes while the process does anything."""
+    with contextlib.suppress(OSError):
+        return pid, *map(procfs.stat(pid).field, _OWN_TIME_FIELDS), procfs.read(pid, "io")
+    return pid
+
+
+class Filters:
+    """Those of one rank. `find` gives its leftovers, parents first."""
+
+    def __init__(self, find: Callable[[], list[int]], can_run: Callable[[], bool], linger_s: float) -> None:
+        self._find, self._can_run, self._left_s = find, can_run, max(linger_s, _STANDSTILL_S)
+        self._ended_early: set[int] | None = None  # pipes. None: any may have
+        self._least_unread: dict[int, int] = {}  # by pipe, of those that have had a backlog and still have a writer
+        self.killed: list[str] = []
+
+    async def watch(self, ending: asyncio.Future[int], family: Callable[[], list[int]]) -> None:
+        """Notes which pipes end before the script does. A monitor that was read from a here-document has one."""
+        self._ended_early, rest_s = set(), _LOOK_S
+        while not (await asyncio.wait([ending], timeout=rest_s))[0]:
+            began_s = time.thread_time()
+            with contextlib.suppress(OSError):
+                script, *others = family()
+                ended = {each.pipe for each in map(_input_of, others) if each and each.has_ended}
+                if self._can_run() and procfs.descriptors(script):  # or else it is exiting, which ends its pipes
+                    self._ended_early = ended
+            rest_s = max(_LOOK_S, (time.thread_time() - began_s) * _REST_PER_LOOK)
+
+    async def let_finish(self, *, outlasts_cuts: bool) -> None:
+        await self._wait_while(self._work_on_last_lines, outlasts_cuts)
+        if self._to_end_for_filters():
+            await self._wait_while(self._work_of_tails, outlasts_cuts)
+            await let_catch_up(self._find())
+            while outlasts_cuts and not self._can_run():
+                await asyncio.sleep(POLL_S)
+            self.killed = names_of(pids := self._to_end_for_filters() if self._can_run() else [])
+            for pid in pids:
+                with contextlib.suppress(ProcessLookupError, PermissionError):
+                    os.kill(pid, signal.SIGKILL)
+            await self._wait_while(lambda: {pid for pid in pids if _is_alive(pid)}, outlasts_cuts)
+            await self._wait_while(self._work_on_last_lines, outlasts_cuts)
+
+    async def _wait_while(self, work: Callable[[], set[object]], outlasts_cuts: bool) -> None:
+        """While there is any `work`, and it changes. A look may miss a process whose parent is just ending."""
+        last, still_s = None, 0.0
+        while (now := work() or work()) and still_s < _STANDSTILL_S and self._left_s > 0:
+            await asyncio.sleep(POLL_S)
+            waited_s = POLL_S * (self._can_run() or not outlasts_cuts)
+            last, still_s = now, still_s * (now == last) + waited_s
+            self._left_s -= waited_s
+
+    def _work_on_last_lines(self) -> set[object]:
+        """A backlog that shrinks always counts. Other work counts only if the input ended with the script."""
+        work = set[object]()
+        for pid in self._find():
+            if (source := _input_of(pid)) and source.has_ended:
+                work.add(source)
+                if self._ended_early is not None and source.pipe not in self._ended_early:
+                    work.add(_work_of(pid))
+            elif source and (source.unread_bytes or (source.pipe in self._least_unread and not _is_reading(pid))):
+                least = min(self._least_unread.get(source.pipe, source.unread_bytes), source.unread_bytes)
+                self._least_unread[source.pipe] = least
+                work.add((source.pipe, least))
+        return work
+
+    def _work_of_tails(self) -> set[object]:
+        return {_work_of(pid) for pid in self._find() if is_idle_tool(pid) and is_behind(pid)}
+
+    def _to_end_for_filters(self) -> list[int]:
+        """The idle tools for which filters wait, and first the shells that would go on to their next commands."""
+        pids = self._find()
+        inputs = {pid: source for pid in pids if (source := _input_of(pid))}
+        awaited = {source.pipe for source in inputs.values() if not source.has_ended}
+        doomed, readers = set[int](), set[int]()
+        for pid in reversed(pids if awaited else ()):
+            with contextlib.suppress(OSError):
+                is_writing_tool = pid not in inputs and is_idle_tool(pid) and _writes_to(pid, awaited)
+                if is_writing_tool or not doomed.isdisjoint(procfs.children(pid)):
+                    doomed.add(pid)
+                elif pid in inputs and _is_reading(pid) and not procfs.children(pid):
+                    readers.add(pid)
+        for pid in reversed(pids if doomed else ()):
+            if not readers.isdisjoint(procfs.children(pid)):
+                readers.add(pid)
+                if _waits_for_child(pid):
+                    doomed.add(pid)
+        return [pid for pid in pids if pid in doomed]
+
+
+def _writes_to(pid: int, pipes: set[int]) -> bool:
+    files = (os.stat(f"/proc/{pid}/fd/{fd}") for fd in procfs.descriptors(pid))
+    return any(stat.S_ISFIFO(each.st_mode) and each.st_ino in pipes for each in files)
+
+
+def _is_reading(pid: int) -> bool:
+    with contextlib.suppress(OSError):
+        return waits_on_pipe(pid)
+    return False
+
+
+def _waits_for_child(pid: int) -> bool:
+    with contextlib.suppress(OSError):
+        return procfs.read(pid, "syscall").startswith(_WAIT_CALLS)
+    return False
+
+
+def _is_alive(pid: int) -> bool:
+    with contextlib.suppress(OSError):
+        return not procfs.stat(pid).ended
+    return False
