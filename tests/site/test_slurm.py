@@ -188,3 +188,57 @@ def test_init_reads_the_queues_limits_and_doctor_names_each_setting_that_differs
         said = east.run(TOWLINE, "doctor", "--no-pilot", check=False)
         for edit in ("slots_per_node = 2", "max_nodes_per_pilot = 1", "wall_limit_s = 3600", "notice_s = 25", '"TERM"'):
             assert edit in said
+
+
+@pytest.mark.parametrize(
+    ("rule", "options", "slots"),
+    [
+        ("MinNodes=2", [], None),
+        ("MaxCPUsPerNode=2", [], 1),
+        ("", ["--mem-per-cpu=400M"], None),
+        ("MaxTime=INFINITE", [], None),
+    ],
+)
+def test_a_small_job_gets_a_pilot_under_a_centres_rule(directory, rule, options, slots):
+    settings = f"PartitionName=low Nodes=ALL Default=YES {rule}\nSchedulerParameters=bf_interval=1"
+    with slurm_clusters(directory, ["east"], settings=settings) as clusters:
+        east = clusters["east"]
+        maintenance = "starttime=now+20hours duration=600 user=root flags=maint nodes=ALL"
+        east.run("scontrol", "create", "reservation", *maintenance.split())
+        east.env["TOWLINE_HOME"] = str(directory / "first")
+        east.run(TOWLINE, "init", "--site", f"east=slurm@{east.login}")
+        config, read = east.site_config(options=options), Home(directory / "first").deployment.sites["east"]
+        assert read.slots_per_node == (slots or config.slots_per_node)
+        config.slots_per_node, config.memory_per_node_bytes = read.slots_per_node, 1500 << 20
+        config.wall_limit_s = None if "INFINITE" in rule else config.wall_limit_s
+        with Client(deploy(directory / "home", clusters, {"east": config}).path) as client:
+            job, expected = halo_job(directory / "input", ranks=1, run_s=1)
+            job.time = None
+            (status,) = client.wait(client.submit(job), 200)
+            assert (status.state, b"".join(client.logs(status.id))) == ("completed", expected)
+
+
+def test_init_counts_the_cores_that_a_job_can_get_also_of_nodes_that_are_powered_down(directory):
+    settings = f"""{DEFAULTS}
+        SuspendProgram=/bin/true\nResumeProgram=/bin/true\nSuspendTime=3000
+        NodeName=off State=CLOUD Sockets=1 CoresPerSocket=8 ThreadsPerCore=1
+        NodeName=spec NodeAddr=127.0.0.1 Sockets=1 CoresPerSocket=6 ThreadsPerCore=1 CoreSpecCount=1
+        PartitionName=off Nodes=off\nPartitionName=spec Nodes=spec"""
+    with slurm_clusters(directory, ["east"], nodes=1, settings=settings.replace("Nodes=ALL", "Nodes=n0")) as clusters:
+        east = clusters["east"]
+        for name, cores in {"off": 8, "spec": 5}.items():
+            east.env |= {"TOWLINE_HOME": str(directory / name), "SBATCH_PARTITION": name}
+            east.run(TOWLINE, "init", "--site", f"east=slurm@{east.login}")
+            assert Home(directory / name).deployment.sites["east"].slots_per_node == cores
+
+
+def test_a_held_pilot_and_an_option_that_slurm_refuses_are_named(directory):
+    with slurm_clusters(directory, ["east", "west"], nodes=1) as clusters:
+        options = {"east": "--hold", "west": "--constraint=none"}
+        sites = {name: clusters[name].site_config(options=[option]) for name, option in options.items()}
+        with Client(deploy(directory / "home", clusters, sites).path) as client:
+            (job,) = client.submit(halo_job(directory / "input", ranks=1, run_s=1, sites=["east"])[0])
+            wait_until(lambda: "held" in client.why(job) and client.sites()[1].limits, 120, "the hold")
+            east, west = client.sites()
+            assert "should start" not in client.why(job) and "held" in east.problem
+            assert "would refuse a pilot" in west.limits.text

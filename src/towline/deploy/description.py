@@ -70,8 +70,8 @@ def settings_within(limits: Limits) -> str:
     return (
         f"# Within the limits of the partition or queue {limits.partition}.\n"
         f"slots_per_node = {limits.cores_per_node}  # cores of one node\n"
-        f"node_limit = {min(16, limits.nodes)}  # the most nodes to hold at once\n"
-        f"max_nodes_per_pilot = {min(8, limits.nodes_per_job)}\n"
+        f"node_limit = {max(min(16, limits.nodes), limits.least_nodes)}  # the most nodes to hold at once\n"
+        f"max_nodes_per_pilot = {max(min(8, limits.nodes_per_job), limits.least_nodes)}\n"
         f"wall_limit_s = {limits.wall_s or 43200:.0f}\n"
         f"kill_after_term_s = {limits.kill_wait_s}\n"
     ) + (f"notice_s = {limits.grace_s}\n" if limits.grace_s else "")
@@ -110,6 +110,8 @@ class SitePlan:
         elif self.provider == "slurm" and is_local(f"{self.host}:0") and (limits := _slurm_limits()):
             settings = settings_within(limits)
             provider += 'notice_signal = "TERM"\n' * bool(limits.grace_s and limits.grace_signal_is_term)
+        elif self.provider in ("slurm", "pbs"):
+            settings = f"# The queue's limits have not been read, so these are guesses.\n{settings}"
         for key in self.provider_settings:
             provider = re.sub(rf"(?m)^(# )?{key} = .*\n", "", provider)
         store = tomli_w.dumps({"path": self.store or f"state/{self.name}/store"}).strip()

@@ -107,5 +107,7 @@ class Listed(Record):
     setup_s: float = 0.0  # how long it may take to set itself up, before its proxies start
     end: Literal["expired", "preempted", "lost", "refused"] | None = None  # `refused`: it could never have started
     most_nodes: int | None = None  # with `refused`: a request for no more than these may start
+    least_nodes: int | None = None  # or one for at least these
+    is_held: bool = False  # with `queued`: it waits until a person releases it
     failed_hosts: list[str] = []  # with `lost`: the nodes on which its proxy failed at birth
     detail: str = ""

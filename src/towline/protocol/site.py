@@ -67,6 +67,8 @@ class PilotNews(Record):
     end: PilotEnd | None = None
     seen_ago_s: float | None = None  # once it has ended: since this agent last saw it run, if it ever did
     most_nodes: int | None = None  # it was refused for its size, and a request for no more than these may start
+    least_nodes: int | None = None  # or one for at least these
+    is_held: bool = False  # it waits until a person releases it
     failed_hosts: list[str] = []  # it was lost because the proxies of these nodes failed, while others might not have
     detail: str = ""
 

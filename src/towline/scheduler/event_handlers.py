@@ -310,6 +310,8 @@ class EventHandlers:
         state = self._state
         if news.most_nodes and news.most_nodes < site.config.max_nodes_per_pilot:
             site.narrow_pilots(news.most_nodes)
+        if news.least_nodes and news.least_nodes <= min(site.config.max_nodes_per_pilot, site.stated_node_limit):
+            site.least_pilot_nodes = news.least_nodes
         pilot = state.pilots.get(news.id)
         was_queued = news.id in site.queued
         if pilot is None:
@@ -318,6 +320,7 @@ class EventHandlers:
             pilot = state.pilots[news.id] = Pilot(news.id, site, news.node_count, state.now_s - news.age_s)
             site.queued[pilot.id], site.may_have_excess = pilot, True
             pilot.blocked_s = pilot.requested_s  # whether the queue or our own limit has held it is unknown
+        pilot.is_held = news.is_held
         if news.launched_ago_s is not None:
             pilot.launched_s = min(pilot.launched_s, state.now_s - news.launched_ago_s)
         if news.state == "ended":

@@ -47,7 +47,7 @@ def reason(state: State, job: Job) -> str | None:
         return f"waiting for pilots to start at {', '.join(coming)}"
     troubled: dict[str, list[str]] = {}
     for site in filter(_is_troubled, usable):
-        troubled.setdefault(site.problem or site.refusal, []).append(site.name)
+        troubled.setdefault(_trouble(site), []).append(site.name)
     if troubled:
         return "; ".join(f"no pilots from {' or '.join(names)}: {text}" for text, names in troubled.items())
     if not any(site.jobs for site in usable):
@@ -59,7 +59,15 @@ def reason(state: State, job: Job) -> str | None:
 
 
 def _is_troubled(site: Site) -> bool:
-    return bool(site.problem or site.refusals)
+    return bool(site.problem or site.refusals) or _is_on_hold(site)
+
+
+def _is_on_hold(site: Site) -> bool:
+    return bool(site.queued) and all(pilot.is_held for pilot in site.queued.values())
+
+
+def _trouble(site: Site) -> str:
+    return site.problem or ("its pilots are held until a person releases them" if _is_on_hold(site) else site.refusal)
 
 
 def _grants(site: Site) -> str:
@@ -133,7 +141,7 @@ def _why_waiting(state: State, job: Job) -> list[str]:
             *lines,
             f"Unless a site has room first, it will be tried across {where} in about {duration(in_s + state.tick_s)}.",
         ]
-    if start_s < math.inf:
+    if start_s < math.inf and not all(_is_on_hold(site) and not site.running for site in job.per_node):
         sooner = ", or sooner if it can backfill or others end before their --time" if ahead or state.placed else ""
         return [*lines, f"It should start in about {duration(start_s)}{sooner}."]
     unknown = (
@@ -211,7 +219,7 @@ def _site_line(state: State, job: Job, site: Site, room: Room) -> str:
     if site.node_limit < site.stated_node_limit:
         line += f"; {_grants(site)}"
     if _is_troubled(site):
-        line += f"; its queue reports: {site.problem or site.refusal}"
+        line += f"; its queue reports: {_trouble(site)}"
     return line + "."
 
 

@@ -188,7 +188,7 @@ class Provisioning:
         if len(need.gang_nodes) == 1 and (sizing.is_slow(self._state, site) or not site.network_spans_pilots):
             whole = min(sizing.usual_gang_nodes(need), config.max_nodes_per_pilot)
             wanted, short = min(math.ceil(wanted / whole) * whole, site.node_limit), math.ceil(short / whole) * whole
-        short = min(short, room)
+        short = min(short, room) if room >= site.least_pilot_nodes else 0
         ahead = self._nodes_ahead(site, need, staying, wanted) if site.open else 0
         hedge = REQUESTS_PER_GANG if sizing.is_slow(self._state, site) else 1
         unasked = math.inf
@@ -202,7 +202,8 @@ class Provisioning:
         savable = sizing.savable_nodes(self._state, site, gang_nodes, wanted)
         if savable < config.max_nodes_per_pilot:
             size = min(size, max(savable, math.ceil(1.5 * wanted / config.max_pilots / gang_nodes) * gang_nodes))
-            self._cancel_unsavable(site, max(savable, size))
+            self._cancel_unsavable(site, max(savable, size, site.least_pilot_nodes))
+        size = max(size, site.least_pilot_nodes)
         queued = [pilot for pilot in site.queued.values() if not pilot.is_probe]
         queued.sort(key=lambda pilot: (pilot.requested_s, pilot.node_count))
 
@@ -256,7 +257,7 @@ class Provisioning:
         sizes = sizing.tiles(self._state, site, large if hedge > 1 else size, size, missing, max(wanted, short))
         wall_s = sizing.wall_time_s(self._state, site) if allowed > 0 and (fillers or missing > 0) else None
         for nodes in itertools.islice(itertools.chain(fillers, sizes), max(allowed, 0)):
-            if unasked > 0:
+            if unasked > site.least_pilot_nodes - 1:
                 unasked -= self.request(
                     site, int(min(nodes, unasked)), sizing.staggered(self._state, site, wall_s)
                 ).node_count
@@ -330,7 +331,7 @@ class Provisioning:
         return round(nodes)
 
     def request(self, site: Site, nodes: int, wall_s: float | None) -> Pilot:
-        state = self._state
+        state, nodes = self._state, max(nodes, site.least_pilot_nodes)
         pilot = Pilot(next(name for name in self._names if name not in state.pilots), site, nodes, state.now_s)
         state.pilots[pilot.id] = site.queued[pilot.id] = pilot
         site.requests_made += 1

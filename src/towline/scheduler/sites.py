@@ -60,6 +60,7 @@ class Pilot:
     started_s: float = 0.0
     launched_s: float = math.inf  # since when the site charges for it, which may be long before its proxies join
     is_probe: bool = False  # it asks a site that seems full for one node more
+    is_held: bool = False  # as in `PilotNews`
     deadline_s: float = math.inf
     warned: bool = False
     silent_since_s: float = math.inf  # since when one of its proxies has been silent
@@ -94,6 +95,7 @@ class Site:
         if config.provider is None:
             self.stated_node_limit = 0
         self.stated_pilot_nodes = config.max_nodes_per_pilot  # `config` has less once the queue refuses so many
+        self.least_pilot_nodes = 1  # more once the queue refuses so few
         self.may_have_excess = False  # it has pilots that were requested under other limits, perhaps
         self.grants = Grants(config.queue_wait_s, self.on_demand, patience_s)
         self.node_limit = self.stated_node_limit  # or less, if it grants less

@@ -91,6 +91,8 @@ class Pilot:
             end=self.end,
             seen_ago_s=now_s - self.seen_at_s if self.end and self.seen_at_s is not None else None,
             most_nodes=self.listed.most_nodes if self.listed else None,
+            least_nodes=self.listed.least_nodes if self.listed else None,
+            is_held=self.state == "queued" and bool(self.listed and self.listed.is_held),
             failed_hosts=self.failed_hosts or (self.listed.failed_hosts if self.listed and self.end else []),
             detail=self.detail,
         )

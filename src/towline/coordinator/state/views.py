@@ -78,6 +78,8 @@ class Views:
         if presence and not presence.reachable and not self._agents.is_awaited(name):
             problems.insert(0, "its agent is out of reach")
         problems.append(stored.cannot_fence if self._tables.meta.fenced_from_job else None)
+        if held := sum(each.site == name and each.news.is_held for each in self._tables.pilots.values()):
+            problems.append(f"{held} of its pilots {'is' if held == 1 else 'are'} held in the queue")
         if stored.drained and (count := sum(job.has_left_work_at(name) for job in self._tables.index.begun.values())):
             problems.append(f"not yet empty: the newest work of {count} job{'s' * (count > 1)} has no second copy yet")
         return SiteStatus(

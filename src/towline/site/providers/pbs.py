@@ -169,7 +169,8 @@ class PbsProvider:
             elif str(job.comment).startswith(_HOPELESS):
                 listed.state, listed.end, listed.detail = "ended", "refused", f"PBS says: {str(job.comment)[:200]}"
             else:
-                listed.detail = str(job.comment)[:200]
+                listed.is_held = job.state == "H"
+                listed.detail = str(job.comment)[:200] or "PBS holds it" * listed.is_held
                 if _MEETS_A_BOUNDARY.search(listed.detail):
                     self._to_shrink[job_id] = job.asked.walltime
             listing.append(listed)

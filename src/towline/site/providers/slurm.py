@@ -45,6 +45,7 @@ _BEYOND_THE_ALLOCATION = re.compile(
     r"(QOS|Assoc)Grp(\w*Minutes|Wall)(Limit)?"
 )  # what is left of it, or may run at once
 _OF_ONE_PARTITION = re.compile(r"Partition\w+|BadConstraints|(Account|QOS)NotAllowed")
+_TOO_SMALL = re.compile(r"QOSMin(Node|Cpu)\w*")
 _USER_LIMIT = re.compile(r"QOSMax\w+PerUser(Limit)?")
 _FAILED_TASKS = re.compile(r"^srun: error: ([\w.,\[\]-]+): tasks? [\d,-]+: Exited with exit code \d+$", re.MULTILINE)
 _BIRTH_S = 300.0  # for so long after its start, a pilot's output is searched for those
@@ -97,10 +98,22 @@ class SlurmProvider:
     async def check_limits(self) -> LimitsCheck:
         try:
             async with asyncio.timeout(self._config.timeout_s):
-                return compare(self._site.config, self._config, await limits(self._config))
+                check = compare(self._site.config, self._config, found := await limits(self._config))
+                return check if check.verdict != "ok" else await self._try_a_pilot(found.least_nodes) or check
         except (QueueError, OSError) as error:
             text = str(error) or "Slurm did not answer in time"
             return LimitsCheck(verdict="warn", text=text, remedy="check `partition`")
+
+    async def _try_a_pilot(self, nodes: int) -> LimitsCheck | None:
+        """Slurm applies all of the centre's rules, and queues nothing. None if it would take the pilot."""
+        request = PilotRequest(
+            id="test-only", nodes=nodes, wall_s=min(self._site.config.wall_limit_s or math.inf, SHRUNK_WALL_S)
+        )
+        command = ["sbatch", "--test-only", *self._options(request), "--job-name=towline-test-only", "--wrap=true"]
+        done = await shell.run(command, self._env)
+        text = f"Slurm would refuse a pilot: {' '.join(done.stderr.split())[:300]}"
+        remedy = "check `slots_per_node`, `memory_per_node_bytes`, and the provider's settings"
+        return LimitsCheck(verdict="warn", text=text, remedy=remedy) if done.status else None
 
     async def submit(self, request: PilotRequest) -> None:
         self._files.prepare()
@@ -119,11 +132,13 @@ class SlurmProvider:
 
     def _options(self, request: PilotRequest) -> list[str]:
         site, config = self._site.config, self._config
-        memory_bytes = site.memory_per_node_bytes
+        # A later option overrides the same one, but Slurm refuses those that exclude each other.
+        given = {each.partition("=")[0] for each in " ".join(config.options).split()}
+        memory_bytes = given.isdisjoint(("--mem-per-cpu", "--mem-per-gpu")) and site.memory_per_node_bytes
         options = {
             "nodes": request.nodes,
             "ntasks-per-node": 1,
-            "cpus-per-task": site.slots_per_node,
+            "cpus-per-task": "--cpus-per-gpu" not in given and site.slots_per_node,
             "threads-per-core": 1,  # or Slurm counts hardware threads, and gives half the cores
             "mem": memory_bytes and f"{memory_bytes >> 20}M",
             "time": request.wall_s and math.ceil(request.wall_s / 60),
@@ -208,7 +223,9 @@ export SLURM_OOM_KILL_STEP=0  # the proxy must outlive a rank that runs out of m
         # At first Slurm says PartitionConfig, whichever limit it is. Of several partitions, it speaks of only one.
         has_choice, is_partitions = len(names) > 1, reason.startswith("Partition")
         partitions = [await read_limits(self._env, name) for name in names] if has_choice or is_partitions else []
-        walls_s = [each.wall_s or math.inf for each in partitions if listed.nodes <= each.nodes_per_job]
+        walls_s = [
+            each.wall_s or math.inf for each in partitions if each.least_nodes <= listed.nodes <= each.nodes_per_job
+        ]
         is_local = _OF_ONE_PARTITION.fullmatch(reason) or (
             reason.startswith("QOS") and any(each.has_own_qos for each in partitions)
         )
@@ -218,7 +235,13 @@ export SLURM_OOM_KILL_STEP=0  # the proxy must outlive a rank that runs out of m
         may_pass = _MEETS_A_RESERVATION.fullmatch(reason) or "RunMinutes" in reason
         if is_partitions:
             walls.note_longest(max(walls_s or [each.wall_s or math.inf for each in partitions]))
-            listed.most_nodes = None if walls_s else max(each.nodes_per_job for each in partitions)
+            wider = [each.least_nodes for each in partitions if each.least_nodes > listed.nodes]
+            if not walls_s and len(wider) == len(partitions):
+                listed.least_nodes = min(wider)
+            elif not walls_s:
+                listed.most_nodes = max(each.nodes_per_job for each in partitions if each.least_nodes <= listed.nodes)
+        elif _TOO_SMALL.fullmatch(reason):
+            listed.least_nodes = max(min(2 * listed.nodes, self._site.config.max_nodes_per_pilot), listed.nodes + 1)
         elif _BEYOND_THE_ALLOCATION.fullmatch(reason):
             if can_be_halved:
                 walls.note_longest(asked_s / 2, _ALLOCATION_LASTS_S)
@@ -229,8 +252,8 @@ export SLURM_OOM_KILL_STEP=0  # the proxy must outlive a rank that runs out of m
             if "MinutesPerJob" in reason:  # a narrower pilot may be longer
                 walls.forget()
         if _MEETS_A_RESERVATION.fullmatch(reason):  # it passes, so it sets no lasting limit
-            change = f"TimeMin={math.ceil(min(asked_s, SHRUNK_WALL_S) / 60)}"
-        elif asked_s > walls.longest_s and not listed.most_nodes:
+            change = f"TimeMin={math.ceil(min(asked_s or math.inf, SHRUNK_WALL_S) / 60)}"
+        elif asked_s > walls.longest_s and not (listed.most_nodes or listed.least_nodes):
             change = f"TimeLimit={max(1, int(walls.longest_s // 60))}"
         # Some centres allow no edits. The pilot is then refused, and the next request is shorter.
         if change and not (await shell.run(["scontrol", "update", f"JobId={job}", change], self._env)).status:
@@ -241,6 +264,8 @@ export SLURM_OOM_KILL_STEP=0  # the proxy must outlive a rank that runs out of m
             listed.state, listed.end = "ended", "refused"
             narrower = f" (it may have {listed.most_nodes} nodes)" if listed.most_nodes else ""
             listed.detail = f"Slurm can never start it: {reason}{narrower}"
+            if listed.least_nodes:
+                listed.detail += f" (it needs {listed.least_nodes} nodes, which `max_nodes_per_pilot` must allow)"
 
     def parse(self, text: str) -> list[Listed]:
         listing = []
@@ -260,6 +285,7 @@ export SLURM_OOM_KILL_STEP=0  # the proxy must outlive a rank that runs out of m
                 listed = Listed(id=id, state="running", nodes=nodes, ends_in_s=shell.parse_clock_s(time_left))
             else:
                 listed = Listed(id=id, state="queued", nodes=nodes, detail="" if reason == "None" else reason[:200])
+                listed.is_held = "held" in reason.lower() or reason.startswith("JobHold")
             listing.append(listed)
         return listing
 

@@ -1,7 +1,8 @@
 """What a Slurm partition allows, as `sinfo` and `scontrol` tell it."""
 
+import contextlib
 import re
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 
 from towline.protocol.deployment import SiteConfig
@@ -22,6 +23,7 @@ class Limits:
     grace_s: int | None  # from the first signal of a preemption; None if it is a QOS's that cannot be read
     grace_signal_is_term: bool
     has_own_qos: bool = False
+    least_nodes: int = 1
 
 
 async def read_limits(env: Mapping[str, str], partition: str | None, qos: str | None = None) -> Limits:
@@ -44,9 +46,14 @@ async def read_limits(env: Mapping[str, str], partition: str | None, qos: str | 
         raise QueueError(f"Slurm has no {f'partition {name}' if name else 'default partition'}; it has {names}")
     shapes = await ask("sinfo", "--noheader", "--exact", f"--partition={found['PartitionName']}", "--format=%X %Y")
     cores = [int(sockets) * int(cores) for sockets, cores in re.findall(r"(\d+) (\d+)", shapes)]
+    with contextlib.suppress(QueueError):  # some centres hide their nodes
+        cores += _usable_cores(await ask("scontrol", "--all", "-o", "show", "node", found.get("Nodes", "")), found)
+    total_cpus, nodes = (shell.parse_count(found.get(key, "")) or 0 for key in ("TotalCPUs", "TotalNodes"))
+    if not cores and total_cpus >= nodes > 0:  # Slurm shows no cloud node while it is powered down
+        cores = [total_cpus // nodes]
     config = await ask("scontrol", "show", "config")
     kill_wait = re.search(r"(?m)^KillWait\s*= (\d+)", config)
-    if not (cores and kill_wait and (nodes := shell.parse_count(found.get("TotalNodes", "")))):
+    if not (cores and kill_wait and nodes):
         raise QueueError(f"cannot read the limits of the partition {found['PartitionName']}")
     is_preemptible = found.get("PreemptMode", "OFF") != "OFF"
     grace_s: int | None = (shell.parse_count(found.get("GraceTime", "")) or 0) if is_preemptible else 0
@@ -62,7 +69,19 @@ async def read_limits(env: Mapping[str, str], partition: str | None, qos: str | 
         grace_s=grace_s,
         grace_signal_is_term="send_user_signal" not in config,
         has_own_qos=found.get("QoS", "N/A") != "N/A",
+        least_nodes=shell.parse_count(found.get("MinNodes", "")) or 1,
     )
+
+
+def _usable_cores(nodes: str, partition: Mapping[str, str]) -> Iterator[int]:
+    """For each node: its cores but for those of the system, within what the partition may use of it."""
+    most_cpus = shell.parse_count(partition.get("MaxCPUsPerNode", ""))
+    for line in nodes.splitlines():
+        node = {key: int(value) for key, value in re.findall(r"(\w+)=(\d{1,9})(?= |$)", line)}
+        if cores := node.get("Sockets", 0) * node.get("CoresPerSocket", 0):
+            threads = node.get("ThreadsPerCore") or 1
+            within = (cpus // threads for cpus in (node.get("CPUEfctv"), most_cpus) if cpus)
+            yield max(1, min([cores - node.get("CoreSpecCount", 0), *within]))
 
 
 async def _grace_of_qos_s(env: Mapping[str, str], qos: str) -> int | None:
@@ -82,6 +101,8 @@ def compare(site: SiteConfig, provider: SlurmConfig, limits: Limits) -> LimitsCh
         edits["max_nodes_per_pilot"] = limits.nodes_per_job
     if site.node_limit > limits.nodes:
         edits["node_limit"] = limits.nodes
+    too_few = [key for key in ("max_nodes_per_pilot", "node_limit") if getattr(site, key) < limits.least_nodes]
+    edits |= dict.fromkeys(too_few, limits.least_nodes)
     if limits.wall_s and (site.wall_limit_s or 0) > limits.wall_s:
         edits["wall_limit_s"] = int(limits.wall_s)
     if site.kill_after_term_s != limits.kill_wait_s:
@@ -94,7 +115,7 @@ def compare(site: SiteConfig, provider: SlurmConfig, limits: Limits) -> LimitsCh
     if not remedies:
         return LimitsCheck(verdict="ok", text=f"the settings suit the partition {limits.partition}")
     return LimitsCheck(
-        verdict="fail" if "slots_per_node" in edits else "warn",
+        verdict="fail" if "slots_per_node" in edits or too_few else "warn",
         text=f"the settings do not match the partition {limits.partition}",
         remedy=f"set {', '.join(remedies)}. Then `towline apply`, or by hand `export`, copy and restart each site",
     )
