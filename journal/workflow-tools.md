@@ -59,5 +59,4 @@ with which a stand-in runs the next command of its name. Over ssh the variable i
 
 - A Cylc task's own messages come only at its end, so a trigger on one gains no overlap.
 - The private Slurm has no accounting, so `sacct` was not compared with a real one. `sbatch`, `squeue`, `scancel` and `scontrol` were.
-- A file that appears between a job's submission and its start is not seen, and [is only partly reported](bugs/stand-in-job-misses-late-input.md). `run`'s whole check would fail ordinary jobs, which
-  look for folders that other jobs have made meanwhile.
+- A file that appears between a job's submission and its start is not seen. A job that looks for it [fails](stale-versions.md).

@@ -1,17 +1,11 @@
-# The user makes the stop file that each leg looks for as it starts, and the chain runs to its end with no warning.
+# A chain of the stand-ins ran past the user's stop file in silence
 
-**Open.** `tests/known_issues/cases/chain-ignores-stop-file/` shows it.
+The tester of chains made `STOP` during the first of three legs. All completed.
 
-Kind: wrong answer
-Rank: 2
-Area: Chains
-Promise: workflows.md: a job reads `FAILED` if "It looked in vain for a file that was made after its submission".
-Trigger: A script that submits itself begins with `[ ! -e STOP ] || exit 0`. It goes through the stand-in. The user makes `STOP` while the first leg runs.
-Expected: The second leg stops, or a leg fails or warns and names the file.
-Got: All three legs run and read `COMPLETED`, and nothing names `STOP`.
-Cause: client/late_inputs.py:66 looks only for files made since each leg's own submission, but a leg's directory dates from the first submission of the chain (client/workflows/queue.py:206). The code was read, and the effect was seen.
-Repeats: 2 of 2
-Control: With `towline put`, the chain stops.
-Known: no. `stand-in-job-misses-late-input` admits edits and new files in subfolders, but not a new file at the top.
-Fix: Count from the first submission of the chain, as `run` does.
-Found by: the tester of chains and connectors
+**Cause.** Only files made since a leg's own submission counted, but its directory dates from the chain's first.
+
+**Fix.** A leg inherits the time at which the directory was read, and `wait` and `fetch` take it from the leg's inputs. The later legs still run, but read `FAILED` and name the file. `towline put` or `scancel` stops them.
+
+**Test.** `test_a_later_leg_misses_a_file_that_was_made_during_the_first` in `tests/end_to_end/test_rivals.py`.
+
+**For users.** Under `1d6c495b`, later legs of a chain missed without a word any file that you made after its first submission.

@@ -4,7 +4,7 @@
 
 **Fix.** `towline put` sends such a file. And each node notes the names that its processes look for in vain, with the time of the last look. If a file of that
 name was in the input directory by then, and the job never had it, `mpiexec` would have given another result. `run` then exits 1, and `wait` and `fetch` name the file.
-They exit 0, since users do prepare the next experiment in a directory whose jobs still wait, and the copy is what protects those.
+At first those two exited 0, since a last name alone gave false alarms. Now that whole paths are recorded they exit 1 too, and `fetch` still writes the files.
 
 | Option | Why not |
 |---|---|
@@ -12,8 +12,8 @@ They exit 0, since users do prepare the next experiment in a directory whose job
 | Name every new file at `wait` and `fetch` | Most are lists of ids, logs and other members' results. |
 | Log each failed look, as removals are | That takes a lock and several system calls on a path that models poll at every step. |
 
-The note is a write to a shared table of 4,096 names, with no lock. A failed `access` takes 0.75 to 0.80 µs in a job, against 0.48 to 0.56 µs outside one.
-Two names that share a slot keep only the newer. Names are compared without their folders, and by the clocks of two hosts.
+The first note was a write to a shared table of 4,096 last names, with no lock. A failed `access` took 0.75 to 0.80 µs in a job, against 0.48 to 0.56 µs outside one.
+[stale-versions](../stale-versions.md) has what replaced it.
 
 ## Beyond a fix
 
@@ -22,3 +22,5 @@ Two names that share a slot keep only the newer. Names are compared without thei
 - A program that lists a directory has named no file. Every Python program lists its own, so that is no sign of wanting one. `run` still names the new file.
 
 **Tests.** `tests/cli/test_late_inputs.py`.
+
+**For users.** `wait` and `fetch` now exit 1 for a completed job that looked in vain for a file which you had made by then.

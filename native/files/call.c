@@ -160,10 +160,13 @@ long consent_for_path(struct call *call, struct request request, int at, const c
     return verdict;
 }
 
+long require_log_room(struct call *call) {
+    return file_table->log_head - file_table->log_tail > WAIT_ABOVE_BYTES ? need(call, (struct request){DRAIN}) : 0;
+}
+
 long prepare_change(struct call *call) {
     if (call->held[0]) return 0;
-    if (file_table->log_head - file_table->log_tail > WAIT_ABOVE_BYTES) return need(call, (struct request){DRAIN});
-    return shim_has_lease() ? 0 : NO_LEASE;
+    return require_log_room(call) ?: shim_has_lease() ? 0 : NO_LEASE;
 }
 
 long hold_token(struct call *call, uint64_t token) {
@@ -188,7 +191,8 @@ void record(struct call *call, struct entry *entry, struct record what, const ch
     what.first_bytes = *first ? strcspn(first, "/") : 0;
     if (what.kind < WROTE) what.second_bytes = strcspn(second, what.kind == RENAMED ? "/" : "");
     int awaited = !file_table->alone && !(what.kind >= WROTE && what.kind <= RESIZED && entry->flags & QUIET);
-    awaited &= what.kind != NOT_FOUND; /* no other node hears of it */
+    awaited &= what.kind < NOT_FOUND;
+    int may_wait = what.kind >= SOUGHT; /* until the next cut */
     what.kind |= TIMED;
     what.id = entry->id;
     what.slot = slot_number(file_table, entry);
@@ -199,7 +203,7 @@ void record(struct call *call, struct entry *entry, struct record what, const ch
     __builtin_prefetch(file_table->log + (at + 256) % LOG_BYTES, 1);
     if (awaited) file_table->changes++;
     int urgent = awaited || at - file_table->log_tail > RING_ABOVE_BYTES;
-    if (file_table->doorbell >= (urgent ? DOORBELL_IF_URGENT : DOORBELL_ALWAYS))
+    if ((urgent || !may_wait) && file_table->doorbell >= (urgent ? DOORBELL_IF_URGENT : DOORBELL_ALWAYS))
         call->ring |= atomic_exchange(&file_table->doorbell, DOORBELL_OFF);
 }
 

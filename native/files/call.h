@@ -122,6 +122,7 @@ long consent(struct call *call, struct request request, int64_t current);
 long consent_for_path(struct call *call, struct request request, int at, const char *path);
 /* 0 once a change may be made under the lock that is taken next: there is a lease, and room in the log. */
 long prepare_change(struct call *call);
+long require_log_room(struct call *call);
 long hold_token(struct call *call, uint64_t token);
 void record(struct call *call, struct entry *entry, struct record what, const char *first, const char *second);
 /* The job's entry for a file, or null. */
@@ -178,6 +179,9 @@ long link_inward(int at, const char *path, int new_at, const char *new_path, int
 /* batch_script.c. For an openat, if there is such a path. */
 extern const char *batch_script_path;
 __attribute__((noinline)) void redirect_batch_script(struct call *call);
+/* uses.c. The first comes before a read, and returns 0 or a verdict. The second takes a path that has been mapped. */
+long note_first_read(struct call *call, struct entry *entry);
+__attribute__((noinline)) void note_sought(int at, const char *path);
 /* guard.c */
 int raise_guard(void);
 /* locks.c */

@@ -45,6 +45,7 @@ static long on_read(struct call *call) {
     int64_t from = entry->flags & STALE ? offset_of(call) : 0;
     long result = mend_if_torn(call, entry, status.st_size);
     if (!result) result = make_present(call, entry, from, end_of(from, bytes_of(call)));
+    if (!result) result = note_first_read(call, entry);
     if (!result) result = perform_read(call, entry, call->arg[0]);
     if (result >= 0) note_read(entry, call->arg[0]);
     if (result <= 0 || version == entry->version) return result;
@@ -114,7 +115,8 @@ long on_map(struct call *call) {
         stamp_disk(entry, call->arg[4], "", AT_EMPTY_PATH);
     }
     note_read(entry, call->arg[4]);
-    long result = make_present(call, entry, call->arg[5], INT64_MAX) ?: perform_read(call, entry, call->arg[4]);
+    long result = make_present(call, entry, call->arg[5], INT64_MAX) ?: note_first_read(call, entry);
+    if (!result) result = perform_read(call, entry, call->arg[4]);
     int could_write = call->arg[3] & MAP_SHARED && (SYS(fcntl, call->arg[4], F_GETFL) & O_ACCMODE) == O_RDWR;
     return could_write ? note_mapped(result, call->arg[1]) : result;
 }

@@ -250,6 +250,11 @@ static long perform_cancellable(struct call *call) {
     return result;
 }
 
+static int is_look(long number) {
+    return number == SYS_openat || number == SYS_newfstatat || number == SYS_statx || number == SYS_execve ||
+           number == SYS_access || number == SYS_faccessat || number == SYS_faccessat2;
+}
+
 __attribute__((always_inline)) static inline long make_mapped_call(struct call *call) {
     long number = call->number;
     int changes_descriptors = number == SYS_close || number == SYS_close_range || number == SYS_dup2 ||
@@ -268,6 +273,10 @@ again:;
         if (may_be_outside && result >= 0) run(call, on_opened);
     }
     if (result == -ENOENT && (result = judge_miss(call, stamp)) == AGAIN) goto again;
+    if (result == -ENOENT && is_look(number)) {
+        int has_start = number != SYS_access && number != SYS_execve;
+        note_sought(has_start ? call->arg[0] : AT_FDCWD, (char *)call->arg[has_start]);
+    }
     if (changes_descriptors) forget_descriptors(); /* again, as another thread may have begun a run meanwhile */
     return result;
 }
@@ -320,11 +329,6 @@ static int is_link_to_executable(int at, const char *path) {
     return path && !strcmp(basename(path), "exe") && shim_is_program_link(at, path);
 }
 
-static int is_look(long number) {
-    return number == SYS_openat || number == SYS_newfstatat || number == SYS_statx || number == SYS_execve ||
-           number == SYS_access || number == SYS_faccessat || number == SYS_faccessat2;
-}
-
 __attribute__((always_inline)) static inline long make_call(struct call *call, int cancels) {
     await_earlier_changes();
     to_at_form(call);
@@ -338,11 +342,7 @@ __attribute__((always_inline)) static inline long make_call(struct call *call, i
         return -ENOENT;
     if (call->number == SYS_openat && batch_script_path) redirect_batch_script(call);
     if (host_name_call && host_name_call(call->number, call->arg, &call->result)) return call->result;
-    long number = call->number;
-    const char *path = (char *)call->arg[number != SYS_access && number != SYS_execve];
-    long result = needs_no_mapping(call) ? make_path_call(call) : with_mapped_paths(call, make_path_call);
-    if (result == -ENOENT && is_look(number)) note_sought(path);
-    return result;
+    return needs_no_mapping(call) ? make_path_call(call) : with_mapped_paths(call, make_path_call);
 }
 
 /* Kernels before 5.8 take no flags. There, a job's effective user is its real one, and a link is open to all. */
@@ -433,7 +433,7 @@ __attribute__((used)) IN_ONE_FRAME static long stat_from_libc(long a, long b, lo
     uint64_t stamp = names_stamp();
     long result = may_try ? run_stat(&call) : NEEDS_MAPPING;
     if (result == -ENOENT && (stamp || names_stamp())) result = NEEDS_MAPPING; /* and so `judge_miss` */
-    if (result == -ENOENT) note_sought(path);
+    if (result == -ENOENT) note_sought(call.arg[0], path);
     if (result != NEEDS_MAPPING) return with_errno(result);
     return from_libc(a, b, c, d, 0, 0, code | (call.is_unmapped ? TRIED_UNMAPPED : 0), 0, 0);
 }

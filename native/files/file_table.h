@@ -71,6 +71,7 @@ struct attributes {
     /* On an unwatched node the disk's access time shows a raw read of missing content, unless one of these is set. */
     _Atomic uint8_t excused; /* this library has moved the access time */
     uint8_t may_have_holes; /* only the proxy can then count its blocks */
+    _Atomic uint8_t is_read_logged; /* see uses.c */
     _Atomic int32_t readers; /* calls of this library that may be moving it now */
 };
 
@@ -99,7 +100,7 @@ struct naming_intent { /* the last one, which may long be finished */
     char first[256], second[256];
 };
 
-struct sought { /* see pilot/files/replica/sought.py */
+struct sought { /* only restored processes of earlier releases write these: see pilot/files/replica/sought.py */
     int64_t time_ns;
     char name[56]; /* a longer one is cut short */
 };
@@ -157,6 +158,8 @@ enum {
 };
 
 enum { CREATED, LINKED, REMOVED, RENAMED, WROTE, APPENDED, RESIZED, TOUCHED, NOT_FOUND /* to be removed or renamed */ };
+enum { SOUGHT = NOT_FOUND + 1, FIRST_READ }; /* like NOT_FOUND these change nothing, and no other node hears of them */
+enum { MOST_INPUTS = 1 << 24 }; /* an input's id is lower: see store/paged/names.py */
 enum { AFRESH = 1 << 16 }; /* beside the mode in CREATED: the call would have emptied or refused an existing file */
 enum { TIMED = 0x100 }; /* in `kind`. Without it, as from the first release, `time_ns` is the file's mtime afterwards */
 #define UNCHANGED INT64_MIN /* a time or a mode that TOUCHED leaves as it is */

@@ -30,8 +30,6 @@ int leads_into_mount(const char *path, char *out, long room);
 const char *link_on_disk(const char *text, char room[PATH_MAX]);
 /* Whether it is known already that the kernel takes all of the call's paths to the right places. */
 int needs_no_mapping(struct call *call);
-/* After a look for a path that does not exist. */
-void note_sought(const char *path);
 /* Changes whenever a path that led to a deferred file may lead to one on the disk. 0 if no file was ever deferred. */
 static inline uint64_t names_stamp(void) {
     return file_table->layings ? file_table->layings + file_table->directory_moves : 0;

@@ -2,7 +2,6 @@
 #include "mapping.h"
 #include "mounts.h"
 #include "shortcuts.h"
-#include "times.h"
 #include <stddef.h>
 #include <sys/inotify.h>
 #include <sys/socket.h>
@@ -257,17 +256,6 @@ int needs_no_mapping(struct call *call) {
     }
     call->is_in_mount = in_mount == count;
     return 1;
-}
-
-void note_sought(const char *path) {
-    const struct mount *own_row;
-    if (!path || !has_mounts() || (*path == '/' && !find_mount(path, strlen(path), &own_row))) return;
-    const char *name = basename(path);
-    struct sought *slot = &file_table->sought[hash_bytes(0, name, strlen(name)) % SOUGHT_NAMES];
-    struct timespec now;
-    clock_gettime(CLOCK_REALTIME, &now);
-    strncpy(slot->name, name, sizeof slot->name - 1);
-    slot->time_ns = ns_of(now);
 }
 
 static long map_and_make(struct call *call, long (*make)(struct call *)) {

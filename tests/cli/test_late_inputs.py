@@ -39,7 +39,15 @@ def test_run_names_a_stop_file_and_the_command_that_sends_it(towline):
 
 @pytest.mark.parametrize(
     ("look", "status"),
-    [("cat forcing/2020.nc", 1), ("test -r $PWD/forcing/2020.nc", 1), ("ls forcing/2020.nc", 1), ("cat other", 0)],
+    [
+        ("cat forcing/2020.nc", 1),
+        ("test -r $PWD/forcing/2020.nc", 1),
+        ("ls forcing/2020.nc", 1),
+        ("cat other", 0),
+        ("cat 2020.nc", 0),
+        ("test -e forcing/2020.nc || ls $(seq 50000) 2>/dev/null", 1),
+        ("ls $(seq 25000) forcing/2020.nc 2>/dev/null", 1),
+    ],
 )
 def test_run_fails_only_if_the_job_has_looked_for_such_a_file(towline, look, status):
     (towline.cwd / "forcing").mkdir()
@@ -64,5 +72,5 @@ def test_wait_and_fetch_name_a_file_that_was_looked_for_before_a_restart(towline
     while "looked" not in towline("ls", job).stdout:
         pass
     towline("hold", job), towline("put", job, tmp_path / "two"), towline("release", job)
-    for said in (towline("wait", job).stderr, towline("fetch", job, tmp_path / "out").stderr):
+    for said in (towline("wait", job, status=1).stderr, towline("fetch", job, tmp_path / "out", status=1).stderr):
         assert f"job {job} looked for {towline.cwd}/forcing.nc" in said and "unused" not in said

@@ -27,7 +27,7 @@ class World:
     def __init__(self, top):
         self.top, self.home, self.person = top, SimpleNamespace(path=top), SimpleNamespace(name="ada")
         self.statuses, self.returned, self.notes, self.is_up = {}, [], [], True
-        self.on_return, self.missed = lambda job: None, {}
+        self.on_return, self.findings = lambda job: None, {}
         self.queue = Queue(self, on_note=self.notes.append)
 
     def add(self, state, **fields):
@@ -58,8 +58,11 @@ class World:
         self.returned.append(job.id)
         return SimpleNamespace(notes=[], set_aside=set_aside)
 
-    def missed_inputs(self, jobs, **_):
-        return self.missed
+    def record_uses(self, *_):
+        pass
+
+    def judge(self, rivals, id):
+        return self.findings.get(id, "")
 
     def cat(self, id, path):
         return [TASKS_LINES]
@@ -210,9 +213,9 @@ def test_afterok_goes_by_the_state_that_tools_are_told(world):
 def test_a_job_that_has_missed_a_late_file_says_so(world):
     for job in (world.add("completed"), world.add("completed"), world.add("completed", has_all_inputs=True)):
         job.input_path = str(world.top)
-    world.missed = {"1": [world.top / "obs"], "2": [world.top / "member7/abort"], "3": [world.top / "obs"]}
+    world.findings = {"1": "looked for obs", "3": "looked for obs"}
     assert world.states == "FAILED COMPLETED COMPLETED"
-    assert len(world.notes) == 1 and "member7/abort" in world.notes[0]
+    assert world.queue.ledger.get("1").reason == "it looked for obs"
 
 
 def test_a_job_that_is_polled_late_leaves_a_newer_file_its_name(world):

@@ -10,16 +10,21 @@ import pytest
 
 from tests.end_to_end.test_directives import me  # noqa: F401
 from tests.end_to_end.test_stand_ins import sh  # noqa: F401
-from tests.support.command import shared_home  # noqa: F401
-from tests.support.job_graphs import SHOW, Plain, draw_graph, expected, script_of, seeds, sorted_lines
+from tests.support.command import TOWLINE, shared_home  # noqa: F401
+from tests.support.job_graphs import SHOW, Plain, draw_graph, expected, script_of, seeds, sorted_lines, unraced
 from tests.support.lab import wait_until
 from towline.client import Client
 
+STALE_READ = re.compile(r"read \S+/d/\S+ as it was")
 
-def set_up(directory, graph):
+
+def set_up(directory, graph, *, races=True):
+    """Each job reads every file, or without `races` all that no unordered job changes."""
     Plain.at_start().write_to(directory)
     for number, job in enumerate(graph):
-        text = f"#!/bin/sh\n#SBATCH -n 1 -o seen{number}\numask 22\n{SHOW}{script_of(job.changes)}"
+        names = " ".join(f"{path} {path}.old {path}.src {path}/x" for path in unraced(graph, number))
+        show = SHOW if races else f"find d; grep -rs . {names}\n"
+        text = f"#!/bin/sh\n#SBATCH -n 1 -o seen{number}\numask 22\n{show}{script_of(job.changes)}"
         (directory / f"job{number}").write_text(text)
 
 
@@ -64,8 +69,9 @@ def test_through_submit_and_fetch(me, seed, monkeypatch):  # noqa: F811
 
 
 @pytest.mark.parametrize("seed", seeds(2))
-def test_through_the_stand_ins(me, sh, seed):  # noqa: F811
-    set_up(me.cwd, graph := draw_graph(seed + 10_000))
+@pytest.mark.parametrize("races", [True, False], ids=["raced", "unraced"])
+def test_through_the_stand_ins(me, sh, seed, races):  # noqa: F811
+    set_up(me.cwd, graph := draw_graph(seed + 10_000), races=races)
     ids = []
     for number, job in enumerate(graph):
         for each in job.returns:
@@ -73,15 +79,27 @@ def test_through_the_stand_ins(me, sh, seed):  # noqa: F811
         in_shell(me.cwd, script_of(job.edits))
         ids.append(sh(f"sbatch --parsable {dependency(job, ids)} job{number}"))
     wait_until(lambda: not sh(f"squeue -h -j {','.join(ids)}"), 300)
-    assert sh(f"sacct -n -o State -j {','.join(ids)}").split() == ["COMPLETED"] * len(ids)
+    states = sh(f"sacct -n -o State -j {','.join(ids)}").split()
+    if not races:
+        assert states == ["COMPLETED"] * len(ids), sh("grep ^towline: seen*")
+        assert in_shell(me.cwd, SHOW) == expected(graph, range(len(graph)))
+        return
+    reasons = sh("grep -h ^towline: seen* || true; sed -i /^towline:/d seen*").splitlines()
+    assert len(reasons) == len(ids) - states.count("COMPLETED") and all(map(STALE_READ.search, reasons)), reasons
     check_what_each_saw(me.cwd, graph)
 
 
 @pytest.mark.parametrize("seed", seeds(2))
-def test_from_inside_a_job_under_run(me, seed):  # noqa: F811
-    set_up(me.cwd, graph := draw_graph(seed + 20_000, has_user=False))
+@pytest.mark.parametrize("races", [True, False], ids=["raced", "unraced"])
+def test_from_inside_a_job_under_run(me, seed, races):  # noqa: F811
+    set_up(me.cwd, graph := draw_graph(seed + 20_000, has_user=False), races=races)
     ids = [f"$id{number}" for number in range(len(graph))]
     calls = (f"id{n}=$(sbatch --parsable {dependency(job, ids)} job{n})\n" for n, job in enumerate(graph))
     (me.cwd / "all").write_text("#!/bin/sh\n#SBATCH -n 1\n" + "".join(calls))
-    me("run", "all")
+    if not races:
+        me("run", "all")
+        assert in_shell(me.cwd, SHOW) == expected(graph, range(len(graph)))
+        return
+    done = subprocess.run([TOWLINE, "run", "all"], cwd=me.cwd, env=me.env, input="", capture_output=True, text=True)
+    assert done.returncode == bool(STALE_READ.search(done.stderr)) and " failed" not in done.stderr, done.stderr
     check_what_each_saw(me.cwd, graph)

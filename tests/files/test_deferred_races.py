@@ -98,7 +98,10 @@ async def test_such_a_miss_is_not_recorded_as_a_look_in_vain_or_as_a_removal(job
     await b("os.stat('f')")
     assert (await b.attempt("os.rename('g', 'absent/g')")).errno == errno.ENOENT
     await job.cut()
-    assert (b"f" in job.spaces[1]._cuts.sought.so_far(), job.spaces[1]._replica.cleared.paths) == (False, set())
+    assert (
+        any(path.endswith(b"/f") for path in job.spaces[1]._replica.uses.looks),
+        job.spaces[1]._replica.cleared.paths,
+    ) == (False, set())
 
 
 async def test_all_nodes_take_turns_at_a_lock_file(job):

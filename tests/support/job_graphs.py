@@ -153,6 +153,18 @@ def draw_graph(seed, count=6, *, has_user=True):
     return jobs
 
 
+def unraced(jobs, number):
+    """The names below `d` that neither the user nor an unordered job changes while that job may run."""
+    raced, is_back = set(), False
+    for at, other in enumerate(jobs):
+        is_back |= number in other.returns
+        is_ordered = at == number or at in jobs[number].ancestors or number in other.ancestors
+        changes = other.changes * (not is_ordered) + other.edits * (at > number and not is_back)
+        raced.update(path for _, path, _ in changes)
+    names = [*"abcde", "table", *(f"ran{at}" for at in range(len(jobs)))]
+    return [f"d/{name}" for name in names if f"d/{name}" not in raced]
+
+
 def expected(jobs, numbers, submitted=None):
     """After those jobs, and the user's edits up to the submission of job `submitted`, or all of them."""
     plain = Plain.at_start()

@@ -11,7 +11,7 @@ from typing import Any
 import click
 
 from towline.cli.common import connect, harmless, job_ids, json_option, note, print_json, progress_bar
-from towline.cli.late_inputs import note_missed_inputs
+from towline.cli.late_inputs import note_missed_inputs, note_races
 from towline.client.download import Fetched
 from towline.client.looking import committed_name
 from towline.client.places import places_in
@@ -37,12 +37,15 @@ def fetch(ids: list[JobId], directory: Path, follow: bool, **choices: Any) -> No
     with connect() as client:
         jobs = list({job.id: job for job in client.jobs(ids)}.values())
         places = places_in(directory, jobs)
-        note_missed_inputs(client, jobs)
+        note_missed_inputs(client, [job for job in jobs if job.state != "completed"])  # a put may yet mend that
+        is_stale = note_missed_inputs(client, [job for job in jobs if job.state == "completed"])
         if follow:
             fetched = _follow(client.follow_files(places, on_note=note, **choices))
+            is_stale = is_stale or note_missed_inputs(client, fetched.jobs)
         else:
             with progress_bar("Fetching") as progress:
                 fetched = client.fetch_all(places, progress, **choices)
+        is_stale |= note_races(client, fetched.jobs)
     for job in fetched.jobs:
         if job.state != "completed":
             what = committed_name(job)
@@ -58,6 +61,8 @@ def fetch(ids: list[JobId], directory: Path, follow: bool, **choices: Any) -> No
             f"wrote {fetched.written_files:,} files, with {fetched.downloaded_bytes / 1e6:,.1f} MB from the stores"
             + ("" if follow else f"; {fetched.present_files:,} were there already")
         )
+    if is_stale:
+        sys.exit(1)
 
 
 def _follow(steps: Iterable[Fetched]) -> Fetched:

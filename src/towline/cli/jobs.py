@@ -18,7 +18,7 @@ from towline.cli.common import (
     show_live,
     size,
 )
-from towline.cli.late_inputs import note_missed_inputs
+from towline.cli.late_inputs import note_missed_inputs, note_races
 from towline.cli.launch import show_submitted
 from towline.protocol.base import JobId, Refusal
 
@@ -38,8 +38,8 @@ def wait(ids: list[JobId], timeout_s: float | None) -> None:
         except TimeoutError:
             note("the time ran out before every job had ended")
             sys.exit(_TIMED_OUT)
-        note_missed_inputs(client, jobs)
-        exit_by_outcome(jobs)
+        is_stale = note_missed_inputs(client, jobs) | note_races(client, jobs)
+        exit_by_outcome(jobs, delivered=not is_stale)
 
 
 @click.command()

@@ -32,6 +32,14 @@ def note_missed_inputs(client: Client, jobs: Sequence[JobStatus], since: float |
     return bool(by_path)
 
 
+def note_races(client: Client, jobs: Sequence[JobStatus]) -> bool:
+    """Returns whether one of the jobs has missed or undone a change by another of its chain."""
+    races = client.races(jobs)
+    for id, finding in list(races.items())[:_MOST_NAMED]:
+        note(f"job {id} {finding}")
+    return bool(races)
+
+
 class LateInputs:
     """For `run`: names the first few such files as they appear, while there is time to put them."""
 

@@ -25,7 +25,7 @@ from towline.cli.common import (
 )
 from towline.cli.custody import Custody
 from towline.cli.job_options import NotingDashes, OptionsFirst, build_job, job_options
-from towline.cli.late_inputs import note_missed_inputs
+from towline.cli.late_inputs import note_missed_inputs, note_races
 from towline.cli.returning import Returns
 from towline.cli.script_view import describe_script
 from towline.cli.stdin import (
@@ -103,6 +103,7 @@ def run(output: str | None, **options: Any) -> None:
                 with custody.submitting():
                     doing = "stopping" if signals.is_stopping else "going on with"
                     note(f"{doing} job{'s' * (len(ids) > 1)} {as_ranges(ids)}, which the script has submitted")
+        is_whole &= not note_races(client, jobs)
         if may_come_late:
             refuse_late_stdin()
         exit_by_outcome([each for each in jobs if not _was_spare(each)], delivered=is_whole)

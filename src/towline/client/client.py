@@ -19,6 +19,7 @@ from towline.client.following import Following
 from towline.client.job import Job
 from towline.client.names import all_jobs, find_ids, find_jobs, listed, read_words
 from towline.client.output import Line, Restart
+from towline.client.rivals import Rivals
 from towline.client.session import Session, default_home, find_person
 from towline.client.troubles import troubles
 from towline.host.home import Home
@@ -324,15 +325,23 @@ class Client:
         jobs = {job.id: job for job in self._run(find_jobs(self._session, self.ids(ids))).values()}
         return self._run(putting.put(self._session, list(jobs.values()), paths, to, progress, on_trouble))
 
-    def missed_inputs(
-        self, jobs: Sequence[JobStatus], since: float | None = None, *, only_new_names: bool = False
-    ) -> dict[JobId, list[Path]]:
+    def missed_inputs(self, jobs: Sequence[JobStatus], since: float | None = None) -> dict[JobId, list[Path]]:
         """The files that each job has looked for in vain, though they were in its input directory by then.
 
         Those were made after its submission, or after the Unix time `since`. Only this machine's files are known.
-        A look is known only by its last name, so `only_new_names` leaves out the names that the job has in any folder.
         """
-        return self._run(late_inputs.missed_inputs(self._session, jobs, since, only_new_names))
+        return self._run(late_inputs.missed_inputs(self._session, jobs, since))
+
+    def races(self, jobs: Sequence[JobStatus]) -> dict[JobId, str]:
+        """How each job has missed or undone a change by another of these, which is of the same chain."""
+        return self._run(late_inputs.races(self._session, jobs))
+
+    def record_uses(self, rivals: Rivals, job: JobStatus, since: float, exempt: Sequence[str]) -> None:
+        """This and the next are for the stand-ins: see `workflows/judging.py`."""
+        self._run(late_inputs.record(self._session, rivals, job, since, exempt))
+
+    def judge(self, rivals: Rivals, id: JobId) -> str:
+        return self._run(rivals.judge(self._session, id))
 
     def checkpoint(self, ids: Sequence[JobId], on_trouble: OnTrouble | None = None) -> list[JobStatus]:
         """Returns once each job has a committed checkpoint that holds all its work so far.

@@ -1,29 +1,39 @@
-"""Finds the files that a job has missed because they were made in its input directory after its submission.
+"""Finds the jobs that have used a version of a file which one shared directory would no longer have held.
 
-The job's checkpoint or output says which names it has looked for in vain, and when (pilot/files/replica/sought.py).
+A job's output says when it read its inputs and looked in vain (pilot/files/replica/uses.py). The user's changes are
+dated by the directory itself, here. `rivals.py` deals with those of other jobs.
 """
 
 import asyncio
 import contextlib
+import functools
 import os
-from collections import deque
-from collections.abc import Iterator, Sequence
+import stat
+from collections import defaultdict, deque
+from collections.abc import Callable, Collection, Iterator, Sequence
 from pathlib import Path
 
 from towline.client.deliveries import may_be_delivered
-from towline.client.download import open_snapshot
-from towline.client.fetching.record import FetchedPaths
+from towline.client.fetching.contents import Contents
+from towline.client.fetching.record import FetchedPaths, load_record
+from towline.client.job_uses import JobUses
+from towline.client.rivals import Rivals
 from towline.client.session import Session
 from towline.host.tasks import for_each
 from towline.protocol.base import JobId, Refusal
-from towline.protocol.jobs import JobStatus
+from towline.protocol.jobs import ENDED, JobStatus
+from towline.protocol.queue_calls import caller_of
 from towline.store.api import StoreError
-from towline.store.tree import SOUGHT_NAME_BYTES, WAS_PUT, read_tree
-from towline.store.tree_namespace import Namespace
+from towline.store.looks import SHAPE, shapes_of
+from towline.store.times import mtime_of
+from towline.store.tree import SOUGHT_NAME_BYTES, WAS_PUT, File, parents_of
+from towline.store.tree_namespace import shown
 
 _MOST_DIRECTORIES = 10_000
 _JOBS_AT_ONCE = 8
 _PATIENCE_S = 20.0  # for the stores. Their outage must not keep a command from giving the jobs' outcome
+_MADE_LATE = "in vain, since that was made after its submission. Make it first, or in a job that this one follows"
+_CHANGED_LATE = "as it was at its submission, though it had been changed or removed by then. Give each job its own file"
 
 
 def directories_below(top: str, most: int) -> Iterator[tuple[str, list[str]]]:
@@ -39,6 +49,25 @@ def directories_below(top: str, most: int) -> Iterator[tuple[str, list[str]]]:
                 yield directory, [entry.name for entry in entries]
 
 
+class _UsersFiles:
+    def __init__(self, top: str) -> None:
+        self._fetched = FetchedPaths(top)
+        self._record = functools.cache(lambda: load_record(os.path.realpath(os.fsencode(top))))
+
+    def has(self, path: bytes) -> bool:
+        """Whether no fetch has made what lies there, or it has been changed since."""
+        if os.fsdecode(path) not in self._fetched:
+            return True
+        written, status = self._record().written.get(path), _status_of(path)
+        return bool(written and status and stat.S_ISREG(status.st_mode) and written.mtime_ns != mtime_of(status))
+
+
+def _status_of(path: bytes) -> os.stat_result | None:
+    with contextlib.suppress(OSError):
+        return os.lstat(path)
+    return None
+
+
 def _changed_since(top: str, since_ns: int) -> dict[str, int]:
     """When each file or folder that may be new last changed."""
     changed: dict[str, int] = {}
@@ -48,25 +77,27 @@ def _changed_since(top: str, since_ns: int) -> dict[str, int]:
             for path in (f"{directory}/{name}" for name in names if has_news):
                 with contextlib.suppress(OSError):
                     changed[path] = os.lstat(path).st_ctime_ns
-    fetched = FetchedPaths(top)
-    return {path: time_ns for path, time_ns in changed.items() if time_ns >= since_ns and path not in fetched}
+    is_users = _UsersFiles(top).has
+    return {path: time_ns for path, time_ns in changed.items() if time_ns >= since_ns and is_users(os.fsencode(path))}
 
 
-async def missed_inputs(
-    session: Session, jobs: Sequence[JobStatus], since: float | None, only_new_names: bool = False
-) -> dict[JobId, list[Path]]:
+async def missed_inputs(session: Session, jobs: Sequence[JobStatus], since: float | None) -> dict[JobId, list[Path]]:
     """Of the jobs whose input directory is on this machine. `since` is a Unix time before their submission."""
     jobs = [job for job in jobs if job.snapshot and job.input_path and job.user == session.network.identity.name]
-    since_ns = int(1e9 * (since or min((job.submitted_at for job in jobs), default=0.0)))
-    tops = {job.input_path for job in jobs}
-    changed = {top: await asyncio.to_thread(_changed_since, top, since_ns) for top in tops}
+    changed_since = functools.cache(_changed_since)
+    first_ns = int(1e9 * (since or min((job.submitted_at for job in jobs), default=0.0)))
+    changed = {top: await asyncio.to_thread(changed_since, top, first_ns) for top in {job.input_path for job in jobs}}
     missed: dict[JobId, list[Path]] = {}
 
     async def look(job: JobStatus) -> None:
         from_ns, until_ns = 1e9 * (since or job.submitted_at), 1e9 * (job.ended_at or float("inf"))
-        if late := {path: at_ns for path, at_ns in changed[job.input_path].items() if from_ns <= at_ns <= until_ns}:
+        is_later_leg = job.alias and not since  # only its inputs tell when its chain began
+        if is_later_leg or any(from_ns <= at_ns <= until_ns for at_ns in changed[job.input_path].values()):
             with contextlib.suppress(Refusal, StoreError):  # it has been removed, or its data is out of reach
-                missed[job.id] = await _missed_by(session, job, late, only_new_names)
+                uses = await JobUses.read(session, job, _exempt(job))
+                since_ns = int(1e9 * since) if since else uses.submitted_ns
+                late = functools.partial(changed_since, job.input_path, min(since_ns, first_ns))
+                missed[job.id] = await asyncio.to_thread(_missed_by, uses, since_ns, late)
 
     with contextlib.suppress(TimeoutError, ConnectionError):
         async with asyncio.timeout(_PATIENCE_S):
@@ -74,20 +105,85 @@ async def missed_inputs(
     return {job.id: missed[job.id] for job in jobs if missed.get(job.id)}
 
 
-async def _missed_by(session: Session, job: JobStatus, late: dict[str, int], only_new_names: bool) -> list[Path]:
-    assert job.inputs
-    async with open_snapshot(session, job) as (reader, snapshot):
-        output = await read_tree(reader, snapshot.files)
-    paths = [
-        path
-        for path, made_ns in late.items()
-        if made_ns <= output.sought.get(os.fsencode(os.path.basename(path))[:SOUGHT_NAME_BYTES], 0) < WAS_PUT
-        and not may_be_delivered(path, job.deliveries)
+def _exempt(job: JobStatus) -> list[str]:
+    return [job.call.command, job.call.output, job.call.error] if job.call else []
+
+
+def _missed_by(uses: JobUses, since_ns: int, late: Callable[[], Collection[str]]) -> list[Path]:
+    """`late` lists the directory's new files, which only looks without a whole path need."""
+    looks, by_name = dict(uses.looks), uses.output.sought
+    is_vague = any(key.startswith(SHAPE) for key in looks) or any(at_ns != WAS_PUT for at_ns in by_name.values())
+    for path in (uses.before.resolve(os.fsencode(path)) for path in late()) if is_vague else ():
+        times_ns = [looks.get(key, 0) for key in (path, *shapes_of(path))]
+        looks[path] = max(by_name.get(os.path.basename(path)[:SOUGHT_NAME_BYTES], 0), *times_ns)
+    users = _UsersFiles(uses.job.input_path)
+    return [
+        Path(os.fsdecode(path))
+        for path, at_ns in sorted(looks.items())
+        if not (path.startswith(SHAPE) or path in uses.before.entries or path in uses.after.entries)
+        and (status := _status_of(path))
+        and max(since_ns, uses.replaced_ns(path)) <= status.st_ctime_ns <= at_ns < WAS_PUT
+        and users.has(path)
+        and not may_be_delivered(os.fsdecode(path), uses.job.deliveries)
     ]
-    if not paths:
-        return []
-    had = Namespace(output), Namespace(await read_tree(reader, job.inputs.root))
-    if only_new_names:
-        names = {os.fsdecode(os.path.basename(path)) for each in had for path in each.entries}
-        paths = [path for path in paths if os.path.basename(path) not in names]
-    return [Path(path) for path in paths if not any(each.resolve(os.fsencode(path)) in each.entries for each in had)]
+
+
+def _touched_before_read(uses: JobUses, since_ns: int) -> list[bytes]:
+    """The inputs that may have been different here by the time that the job read them."""
+    users, touched = _UsersFiles(uses.job.input_path), []
+    supplied = set(uses.inputs.supplied)
+    submitted = {path for at, path in enumerate(uses.before.entries) if at not in supplied}
+    for path, at_ns in uses.reads.items():
+        if path not in submitted and path not in uses.inputs.history:  # a filled template
+            continue
+        if status := _status_of(path):
+            is_candidate = users.has(path) and not may_be_delivered(os.fsdecode(path), uses.job.deliveries)
+        else:  # only its folder tells by when it had gone
+            status, is_candidate = next(filter(None, map(_status_of, parents_of(path))), None), path in submitted
+        if is_candidate and status and max(since_ns, uses.replaced_ns(path)) <= status.st_ctime_ns <= at_ns:
+            touched.append(path)
+    return touched
+
+
+async def _users_change(session: Session, uses: JobUses, since_ns: int) -> str:
+    late = functools.partial(_changed_since, uses.job.input_path, since_ns)
+    for missed in await asyncio.to_thread(_missed_by, uses, since_ns, late):
+        return f"looked for {shown(bytes(missed))} {_MADE_LATE}"
+    assert uses.job.inputs
+    contents = Contents([session.store.reader(uses.job.inputs.sites)])
+    for path in await asyncio.to_thread(_touched_before_read, uses, since_ns):
+        read, status = uses.before.entries[path], _status_of(real := os.path.realpath(path))
+        assert isinstance(read, File)
+        if not (status and status.st_size == read.size_bytes and await contents.begins_with(real, read)):
+            return f"read {shown(path)} {_CHANGED_LATE}"
+    return ""
+
+
+async def record(session: Session, rivals: Rivals, job: JobStatus, since: float, exempt: Collection[str]) -> None:
+    """For a job of the stand-ins, to which the user is a rival too. `since` is as above, or 0 if it is not known."""
+    uses = await JobUses.read(session, job, exempt)
+    since = since or uses.submitted_ns / 1e9
+    finding = await _users_change(session, uses, int(1e9 * since)) if job.state == "completed" else ""
+    await asyncio.to_thread(rivals.add, uses, since, finding)
+
+
+def _forked_chains(jobs: Sequence[JobStatus]) -> list[list[JobStatus]]:
+    """The ended jobs that others have submitted, by chain. If none has submitted two, all are in order."""
+    firsts, chains = dict[JobId, JobId](), defaultdict[JobId, list[JobStatus]](list)
+    for job in sorted((job for job in jobs if job.alias), key=lambda job: int(job.id)):
+        firsts[job.id] = firsts.get(caller := caller_of(job.alias), caller)
+        if job.state in ENDED and job.snapshot:
+            chains[firsts[job.id]].append(job)
+    return [chain for chain in chains.values() if len({caller_of(job.alias) for job in chain}) < len(chain)]
+
+
+async def races(session: Session, jobs: Sequence[JobStatus]) -> dict[JobId, str]:
+    """What each job did for which it does not pass, with the others of its chain among these as its rivals."""
+    findings: dict[JobId, str] = {}
+    for chain in _forked_chains(jobs):
+        with Rivals.open() as rivals:
+            for job in chain:
+                with contextlib.suppress(Refusal):  # it has been removed
+                    await asyncio.to_thread(rivals.add, await JobUses.read(session, job, _exempt(job)), 0.0)
+            findings |= {job.id: await rivals.judge(session, job.id) for job in chain}
+    return {id: finding for id, finding in findings.items() if finding}

@@ -150,8 +150,7 @@ class Tree(msgspec.Struct):
     passed_on: list[int] = []  # in inputs only: those of `supplied` that another job had filled, and not in `given`
     # In inputs only: submitted files that were replaced by another job's, or dropped since that job removed them.
     displaced: list[Directory | File | Symlink] = []
-    # In a job's output only: when it last looked in vain for a file of each name, in Unix nanoseconds, or WAS_PUT.
-    # A longer name is cut to SOUGHT_NAME_BYTES.
+    # Like `looks`, from processes of earlier releases. They kept only last names, cut to SOUGHT_NAME_BYTES.
     sought: dict[bytes, int] = {}
     displaced_filled: list[int] = []  # in inputs only: the indexes in `displaced` of filled templates
     had: list[int] = []  # in inputs only: the jobs whose changes they hold
@@ -159,6 +158,9 @@ class Tree(msgspec.Struct):
     lineage: Lineage | None = None  # in inputs only, with those two
     # In inputs only: what those jobs have left at paths that do not travel with this one. It is only passed on.
     elsewhere: list[Directory | File | Symlink] = []
+    # In a job's output only, in Unix nanoseconds:
+    looks: dict[bytes, int] = {}  # when it last looked in vain for each path, or WAS_PUT. See `looks.py`
+    reads: dict[int, int] = {}  # when a batch script's job first read each input, by its index in the inputs
 
     @property
     def inside(self) -> list[Entry]:

@@ -41,6 +41,7 @@ class Entry(Record, kw_only=True):
     job_ended_at: float | None = None  # its `JobStatus.ended_at`. After a restore, the job may end a second time
     cancel_was_asked: bool = False
     returning_since_ns: int = 0  # when a poll first began to bring its files back
+    copied_at: float = 0.0  # just before the directory was read for it, or for the first job of its chain, if known
 
     @property
     def has_ended(self) -> bool:
@@ -61,6 +62,7 @@ class Cursor(Record, kw_only=True):
 class Ledger:
     def __init__(self, path: Path) -> None:
         self._path, self._open, self._ended = path, path / "open", path / "ended"
+        self.rivals = path / "rivals"  # see client/rivals.py
         for folder in (path, self._open, self._ended):
             folder.mkdir(0o700, parents=True, exist_ok=True)
 

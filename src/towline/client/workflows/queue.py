@@ -16,6 +16,7 @@ from towline.client.client import Client
 from towline.client.fetching.following import Chain
 from towline.client.workflows import tools
 from towline.client.workflows.adopting import adopt_submitted, ids_in_row
+from towline.client.workflows.judging import Judge
 from towline.client.workflows.ledger import Entry, Ledger
 from towline.client.workflows.restored import has_lost_end, reopen
 from towline.client.workflows.submitting import Submitted, read_call
@@ -28,7 +29,6 @@ from towline.store.tree_in import CHANGED
 _SET_ASIDE = re.compile(r"(.*)\.yours\d*", re.DOTALL)
 _FOR_GOOD = ("lost", "missed_link")  # the refusals of a fetch that no later one would overcome
 _NOT_BACK = "its files were not brought back. `towline fetch` gets them"
-_MADE_LATE = "in vain, since that was made after its submission. Make it first, or in a job that this one follows"
 _CLOCK_TICK_NS = 20_000_000  # by which a file's times may lag
 
 
@@ -44,7 +44,7 @@ class Queue:
     def submit(self, words: Sequence[str]) -> list[Entry]:
         """`words` are the arguments of `sbatch`."""
         self.ledger.forget_old_jobs()
-        is_settled = functools.cache(self._is_settled)
+        is_settled, copied_at = functools.cache(self._is_settled), time.time()
         with read_call(words, self._own_options, self._client.home.deployment) as call:
             for needs in filter(None, (member.needs for member in call.members)):
                 needs.is_settled = is_settled
@@ -58,6 +58,7 @@ class Queue:
             row = row_of(spec, id, getpass.getuser(), 0.0, now_at) | ids_in_row(spec.queue.array_id or id, spec.member)
             entry = Entry(id=id, row=row, directory=str(member.directory), submitted_at=now_at, follows=spec.needs)
             entry.must_complete = [each for each, ending in spec.queue.follows.items() if ending == "ok"]
+            entry.copied_at = copied_at
             entries.append(replace(entry, status_file=call.needs.status_file, has_all_inputs=call.needs.has_all_inputs))
         try:
             self._identify(entries)
@@ -189,6 +190,7 @@ class Queue:
         """Returns the jobs that have been submitted meanwhile. No job reads as ended before those are listed."""
         jobs = self._statuses(entries)
         adopted = self._adopt() if any(job.state in ENDED for job in jobs.values()) else []
+        judge = Judge(self._client, self.ledger, self._statuses)
         for id in (entry.id for entry in entries):
             with self._changing(id, held) as entry:
                 if not entry:
@@ -208,7 +210,7 @@ class Queue:
                 entry.state, entry.reason = "COMPLETING", ""
                 if all(each.has_ended for each in filter(None, map(self.ledger.get, entry.follows))):
                     followed = (each.follows for each in (self.ledger.entries() if job.deliveries else ()))
-                    self._try_to_end(entry, job, legs_follow=any(id in each for each in followed))
+                    self._try_to_end(entry, job, judge, legs_follow=any(id in each for each in followed))
         return adopted
 
     def _start(self, entry: Entry, job: JobStatus) -> None:
@@ -217,10 +219,11 @@ class Queue:
         if entry.status_file:
             tools.tell_cylc_of_start(Path(entry.directory, entry.status_file), entry.started_at)
 
-    def _try_to_end(self, entry: Entry, job: JobStatus, *, legs_follow: bool) -> None:
+    def _try_to_end(self, entry: Entry, job: JobStatus, judge: Judge, *, legs_follow: bool) -> None:
         try:
+            finding = judge.finding(entry, job) if job.snapshot else ""
             problem = self._bring_back(entry, job, legs_follow) if job.snapshot else ""
-            problem = problem or (self._what_it_lacked(entry, job) if job.state == "completed" else "")
+            problem = problem or (self._what_it_lacked(entry) if job.state == "completed" else "") or finding
             state = "FAILED" if problem and job.state == "completed" else job.state.upper()
             if entry.status_file and job.snapshot:
                 path, lines = Path(entry.directory, entry.status_file), self._status_lines(entry)
@@ -232,18 +235,11 @@ class Queue:
             entry.exit_status = job.exit_status or 0
             _end(entry, state, "; ".join(filter(None, (job.reason, problem))))
 
-    def _what_it_lacked(self, entry: Entry, job: JobStatus) -> str:
+    def _what_it_lacked(self, entry: Entry) -> str:
         """Why a job that has completed did not start from what it would have found under Slurm, if so."""
         for earlier in filter(None, map(self.ledger.get, entry.must_complete)):
             if earlier.state != "COMPLETED":
                 return f"it was to run only if job {earlier.id} completed, which is {earlier.state}: {earlier.reason}"
-        missed = [] if entry.has_all_inputs else self._client.missed_inputs([job], only_new_names=True).get(job.id, [])
-        for path in missed:
-            if path.parent == Path(job.input_path):
-                return f"it looked for {path} {_MADE_LATE}"
-        if missed:  # it may have meant that name in another folder, as members do
-            _log(entry, doubt := f"job {entry.id} may have looked for {missed[0]} {_MADE_LATE}")
-            self._note(doubt)
         return ""
 
     def _bring_back(self, entry: Entry, job: JobStatus, legs_follow: bool) -> str:

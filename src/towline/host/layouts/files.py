@@ -44,6 +44,8 @@ RESIZED = 6
 TOUCHED = 7
 NOT_FOUND = 8
 AFRESH = 65536
+SOUGHT = 9
+FIRST_READ = 10
 TIMED = 256
 UNCHANGED = -9223372036854775808
 UNLINKED_ID = 3
@@ -128,7 +130,7 @@ class Attributes(ctypes.Structure):
         ("nameless", ctypes.c_uint8),
         ("excused", ctypes.c_uint8),
         ("may_have_holes", ctypes.c_uint8),
-        ("_padding_59", ctypes.c_uint8 * 1),
+        ("is_read_logged", ctypes.c_uint8),
         ("readers", ctypes.c_int32),
     ]
 

@@ -172,7 +172,10 @@ class Workspace:
             raise
         for page in laid.pages:
             self._cuts.listing.add(page)
+        replica.uses.directory = files.tree.paths.directory if files.tree.paths else b""
+        replica.uses.keeps_reads = spec.queue is not None  # no other job has rivals
         if saved and context.node == 0:
+            replica.uses.looks, replica.uses.reads = dict(files.tree.looks), dict(files.tree.reads)
             replica.model.counted = CountedWrites(facts.counted)
             replica.cleared.paths.update(files.tree.cleared)
             self._cuts.sought.earlier |= files.tree.sought

@@ -64,6 +64,7 @@ class Puts:
         replica, model, parent = self._replica, self._replica.model, ROOT
         *directories, name = path_in_job(path).split(b"/")
         self._sought.note_put(name)
+        replica.uses.note_put(path_in_job(path))
         for directory in directories:
             parent = model.inodes[parent].children[directory]
         must_be_read = put.must_be_read

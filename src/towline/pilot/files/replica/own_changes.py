@@ -77,7 +77,7 @@ def changes_from(
             changes.append(Renamed(file_id, a, first, b, second, time_ns))
         elif kind in (LINKED, REMOVED):
             changes.append((Linked if kind == LINKED else Removed)(file_id, a, first, time_ns))
-        elif kind != NOT_FOUND:
+        elif kind < NOT_FOUND:
             last_write.pop(file_id, None)
             if kind == RESIZED:
                 changes.append(Resized(file_id, a, time_ns))

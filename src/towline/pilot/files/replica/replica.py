@@ -43,6 +43,7 @@ from towline.pilot.files.replica.processes import processes_in, shared_mappings
 from towline.pilot.files.replica.short_lived import without_short_lived
 from towline.pilot.files.replica.spans import END, Spans
 from towline.pilot.files.replica.unconfirmed import UnconfirmedByFile
+from towline.pilot.files.replica.uses import Uses
 from towline.store.paged.names import ROOT, WORK
 
 # Sets aside what a cut still needs of a range, before it is overwritten: the file's id, the range, and a descriptor.
@@ -66,6 +67,7 @@ class Replica:
         self.deferred = Deferred(self.model, self.idle, file_table, self.modes, self.root_fd, self.drain)
         self.early_bytes = EarlyBytes(file_table)
         self.cleared = Cleared(self.model)
+        self.uses = Uses(self.model)
         self.slots = self.idle.slots
         self.slots[ROOT] = file_table.add(os.fstat(self.root_fd), ROOT, OUTSIDE)
         self.missing = self.idle.missing  # where the disk does not hold the file's content
@@ -124,7 +126,9 @@ class Replica:
             return
         records = without_short_lived(self.file_table.take_records(), self.file_table, self.unlinked_fd)
         changes, any_untimed = changes_from(records, self.slots, self.mapped_elsewhere)
+        self.uses.note_reads(records)
         self.take(changes, show=any_untimed)
+        self.uses.note_looks(records)
         for record in records:
             if record[0] == NOT_FOUND | TIMED:
                 self.cleared.note(record[1], record[7])

@@ -1,8 +1,4 @@
-"""The names that the job has looked for in vain, and when it last did.
-
-The job works on a copy of its inputs. So if its submitter made a file of such a name before that time, the job has
-missed a file that it would have found under `mpiexec`, and a client says so (client/late_inputs.py).
-"""
+"""The last names that restored processes of earlier releases have looked for in vain. `uses.py` has all others'."""
 
 import heapq
 from collections.abc import Iterable, Mapping

@@ -123,6 +123,7 @@ class ContentRequests:
         with contextlib.suppress(FileNotFoundError, NotADirectoryError):
             if (file_id := self._replica.id_of(os.stat(path))) is not None:
                 self._evicting.keep(file_id)
+                self._replica.uses.note_read(file_id)
                 await self.bring(file_id, keep_current)
                 self._running.note_brought(file_id, path)
 

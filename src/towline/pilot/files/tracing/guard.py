@@ -187,6 +187,7 @@ class Guard:
         if call in WRITES or (maps and arguments[2] & mmap.PROT_WRITE and arguments[3] & mmap.MAP_SHARED):
             raise Unseen(self._replica.model.path(file_id), "changed")
         self._replica.always_audited.add(file_id)
+        self._replica.uses.note_read(file_id)
         if self._replica.is_laid(file_id):
             self._replica.file_table.note_read(
                 self._replica.slots[file_id], self._replica.model.inodes[file_id].changed_ns

@@ -1,0 +1,9 @@
+# Tests that changed with the verdict on stale versions
+
+| Test | Change and reason |
+|---|---|
+| `test_job_graphs.py`, through the stand-ins and under `run` | Each job reads every file, and so races with unordered writers. What each saw and left is checked as before, but a stale read may now fail it, and nothing else may. A second form reads only what nobody races for, and must never fail. |
+| `test_late_inputs.py`, of `wait` and `fetch` | It expects status 1. Status 0 was the bug. |
+| `test_workflow_queue.py`, of a late file | The warning for subfolders is gone. `test_rivals.py` tests both outcomes on real jobs. |
+| `test_deferred_races.py` | It reads the vain looks from their new place. |
+| `known_issues/test_stand_ins.py` | Replaced by `test_rivals.py`. Its job could read the input before the edit, and then rightly completes, so the new one is held back. |

@@ -1,0 +1,54 @@
+"""Judges a job of the stand-ins against the user's changes, and those of all others in the ledger."""
+
+import contextlib
+import math
+from collections.abc import Callable, Sequence
+
+from towline.client.client import Client
+from towline.client.rivals import Rivals
+from towline.client.workflows.ledger import Entry, Ledger
+from towline.protocol.base import JobId, Refusal
+from towline.protocol.jobs import ENDED, JobStatus
+
+Statuses = Callable[[Sequence[Entry]], dict[JobId, JobStatus]]
+
+
+class Judge:
+    """For the jobs that one poll has found ended."""
+
+    def __init__(self, client: Client, ledger: Ledger, statuses: Statuses) -> None:
+        self._client, self._ledger, self._statuses = client, ledger, statuses
+        self._has_others = False
+
+    def finding(self, entry: Entry, job: JobStatus) -> str:
+        """Why the job does not pass, if so. Call it before its files come back, which hides what the user has done."""
+        if entry.has_all_inputs:
+            return ""
+        with Rivals.open(self._ledger.rivals) as rivals:
+            try:
+                self._record(rivals, entry, job)
+            except Refusal as refusal:
+                if refusal.code != "lost":  # bringing it back will say so
+                    raise
+            if not self._has_others:
+                self._record_others(rivals)
+            finding = self._client.judge(rivals, job.id)
+        return finding and f"it {finding}"
+
+    def _record_others(self, rivals: Rivals) -> None:
+        """Also those that nobody has asked about, so that a stale reader fails itself wherever it can."""
+        unended = [entry for entry in self._ledger.entries() if not entry.has_all_inputs]
+        ended = {id: self._ledger.get(id) for id in set(rivals.not_back()).difference(each.id for each in unended)}
+        times_at = {id: entry.ended_at or math.inf if entry else 0.0 for id, entry in ended.items()}
+        rivals.note_back(times_at, min((entry.copied_at for entry in unended), default=0.0))
+        jobs = self._statuses(unended)
+        for entry in unended:
+            if (job := jobs.get(entry.id)) and job.state in ENDED and job.snapshot:
+                with contextlib.suppress(OSError, Refusal):  # it is recorded at its own end, then
+                    self._record(rivals, entry, job)
+        self._has_others = True
+
+    def _record(self, rivals: Rivals, entry: Entry, job: JobStatus) -> None:
+        if not rivals.has(job.id, job.submitted_at, job.ended_at):
+            exempt = [entry.row[name] for name in ("Command", "StdOut", "StdErr")]
+            self._client.record_uses(rivals, job, entry.copied_at, exempt)
