@@ -1,6 +1,7 @@
 """What is learnt of a profile at the first submission gives the variables that the profile itself would."""
 
 import os
+import subprocess
 
 import pytest
 
@@ -137,6 +138,60 @@ def test_so_is_a_branch_for_an_entry_of_a_search_path(tmp_path, text):
 def test_so_is_a_use_that_leaves_no_mark_in_the_trace(tmp_path, text):
     ours, real = both(tmp_path, text, "export MODE=$1", {"MODE": "1"})
     assert ours == "refused" and real
+
+
+CHOOSE = '[ "$MODE" = fast ] && echo less || echo more'
+PROGRAMS = {
+    "choose": CHOOSE,
+    "bin/outer": '#!/bin/sh\n. "$(dirname "$0")/inner"',
+    "bin/inner": CHOOSE,
+    "main.py": "import part",
+    "part.py": "import os\nprint('less' if os.environ.get('MODE') == 'fast' else 'more')",
+    "built.c": '#include <stdlib.h>\nint main(void) { char *mode = getenv("MODE"); return !mode || *mode != 102; }',
+}
+
+
+@pytest.fixture
+def programs(tmp_path):
+    (tmp_path / "bin").mkdir()
+    for name, code in PROGRAMS.items():
+        (tmp_path / name).write_text(f"{code}\n")
+    (tmp_path / "bin/outer").chmod(0o755)
+    subprocess.run(["cc", "built.c", "-o", "built"], cwd=tmp_path, check=True)
+    return tmp_path
+
+
+@pytest.mark.parametrize("script", ["export MODE=$1", "module load fast"])
+@pytest.mark.parametrize(
+    ("shell", "text"),
+    [
+        ("bash", "export OUT=$(sh ~/choose)"),
+        ("bash", "PATH=$HOME/bin:$PATH; OUT=$(outer)"),
+        ("bash", "OUT=$(python3 ~/main.py)"),
+        ("bash", "~/built && OUT=less"),
+        ("bash", f"OUT=$(sh -c '{CHOOSE}')"),
+        ("bash", f"OUT=$(sh <<'END'\n{CHOOSE}\nEND\n)"),
+        ("sh", '{ OUT=$(sh "$HOME"/choose); } 2>/dev/null'),
+        ("tcsh", "setenv OUT `sh ~/choose`"),
+    ],
+)
+def test_an_untried_value_that_a_program_of_the_profile_reads_is_refused(programs, shell, text, script):
+    if not os.path.exists(f"/bin/{shell}"):
+        pytest.skip(f"needs {shell}")
+    assert both(programs, text, script, {"MODE": "fast"}, f"/bin/{shell}") == ("refused", "less")
+
+
+@pytest.mark.parametrize(
+    ("script", "passed", "result"),
+    [("export MODE=fast", {"MODE": "fast"}, "less"), ("export YEAR=$1", {"YEAR": "2001"}, "more")],
+)
+def test_such_a_program_stops_no_other_chain(programs, script, passed, result):
+    assert both(programs, "export OUT=$(sh ~/choose)", script, passed) == (result, result)
+
+
+@pytest.mark.parametrize("text", ["alias go='sh ~/choose'", "go() {\n~/built\n}", "export EDITOR=~/built"])
+def test_nor_does_one_that_the_profile_only_names(programs, text):
+    assert both(programs, f"{text}; OUT=same", "export MODE=$1", {"MODE": "fast"}) == ("same", "same")
 
 
 def test_a_chain_from_a_bare_shell_passes_the_profile_its_own_results(tmp_path):

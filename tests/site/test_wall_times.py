@@ -26,7 +26,12 @@ def refusing_beyond(monkeypatch, most_minutes, words):
 
 
 @pytest.mark.parametrize(
-    ("config", "words"), [(SlurmConfig, f"QOSMaxCpuMinutesPerJobLimit {POLICY}"), (PbsConfig, PBS_LIMITS)]
+    ("config", "words"),
+    [
+        (SlurmConfig, f"QOSMaxCpuMinutesPerJobLimit {POLICY}"),
+        (PbsConfig, PBS_LIMITS),
+        (PbsConfig, "qsub: Job rejected by all possible destinations"),
+    ],
 )
 async def test_the_length_that_was_accepted_is_remembered(describe, monkeypatch, config, words):
     provider, asked = open_provider(describe(config()), "here"), refusing_beyond(monkeypatch, 200, words)

@@ -29,6 +29,7 @@ def after_profile(
     before: Outcome = {**first, **{os.fsencode(n): v if v is None else os.fsencode(v) for n, v in passed.items()}}
     kept, results = Outcome(), defaultdict[bytes, set[bytes | None]](set)
     changed = {name: value for name, value in before.items() if value != first.get(name)}
+    _refuse_untried_by_programs(profile, changed)
     _refuse_untried_together(profile, changed)
     has_last_word = _has_last_word(script, profile, has_unloaded=not _modules(first) <= _modules(before))
     for name, value in changed.items():
@@ -58,6 +59,14 @@ def _has_last_word(script: str, profile: Profile, *, has_unloaded: bool) -> bool
         return bool(_SETS_SOFTWARE_UP.search(script))
     names = "|".join(map(re.escape, profile.unloading_scripts))
     return bool(UNLOADS_MODULES.search(script) or re.search(rf"{_COMMAND}(source|\.) +\S*({names})", script))
+
+
+def _refuse_untried_by_programs(profile: Profile, changed: Outcome) -> None:
+    for name in sorted(changed.keys() & profile.read_by_programs):
+        trials, value = profile.trials.get(name, Trials()), changed[name]
+        usual = (profile.start.get(name), profile.after_start.get(name))
+        if value not in (*usual, *trials.exact) and not (value is None and trials.unset is not None):
+            raise _unknown(name)
 
 
 def _refuse_untried_together(profile: Profile, changed: Outcome) -> None:

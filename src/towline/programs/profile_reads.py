@@ -31,6 +31,8 @@ class Reads:
     tested: set[str] = field(default_factory=set)  # in conditions, where another value may take another branch
     compared: set[str] = field(default_factory=set)  # tested for more than being empty or having an entry
     words: set[str] = field(default_factory=set)  # of the conditions: what the profile may look for in a value
+    code: str = ""  # as the traces show it
+    sourced: set[str] = field(default_factory=set)
 
 
 def reads_of_profile(shell: str, start: Mapping[str, str], suspects: Iterable[str]) -> Reads:
@@ -43,6 +45,8 @@ def reads_of_profile(shell: str, start: Mapping[str, str], suspects: Iterable[st
         sourced = map(read_script, filter(os.path.isfile, map(Path, set(_SOURCED.findall(trace)))))
         unshown = "\n".join(code for code in sourced if code[:100] not in trace)  # its stderr went elsewhere
         code, conditions = f"{trace}\n{unshown}", _CONDITION.findall(trace.replace("\\", ""))
+        reads.code += code
+        reads.sourced.update(_SOURCED.findall(trace))
         reads.words.update(re.findall(r"[\w./+-]+", " ".join([*conditions, *_PATTERN.findall(code)])))
         by_name = assigned.intersection(re.findall(r"\w+", " ".join(_READS_BY_NAME.findall(code))))
         conditions += [*_UNTRACED.findall(trace), *(f"${name}" for name in by_name)]

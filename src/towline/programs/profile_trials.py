@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from towline.batch.login_profile import UNLOADS_MODULES
 from towline.batch.shells import interpreter_of, is_login, shell_among
 from towline.programs.login import after_login, of_a_new_login
+from towline.programs.profile_programs import read_by_programs
 from towline.programs.profile_reads import reads_of_profile
 from towline.protocol.base import Refusal
 from towline.protocol.login_profile import BACK, FRONT, WHOLE, Outcome, Profile, Trials, Variables
@@ -66,6 +67,10 @@ def learn_profile(
         own = fresh.result().keys() | _differing(start, usual)
         alone = [*sorted(own.intersection(assigned)), *bench.read_among(sorted(set(assigned) - own))]
         reads = tracing.result()
+        unseen = read_by_programs(shell, reads, usual, assigned)
+        unseen = {name for name in unseen if not (_SEARCH_PATH.fullmatch(name) or _STATE_OF_A_TOOL.fullmatch(name))}
+        reads.tested |= unseen.intersection(assigned)
+        reads.compared |= unseen.intersection(assigned)
         others = {name for name in reads.used.difference(assigned) if not _STATE_OF_A_TOOL.fullmatch(name)}
         others = set(map(os.fsdecode, sent(dict.fromkeys(others, "-"))))
         unknown = [*alone, *sorted(reads.tested.intersection(assigned).difference(alone))]
@@ -95,6 +100,7 @@ def learn_profile(
         after_start=sent(usual),
         after_login=sent(after_a_login),
         trials={name: trials[os.fsdecode(name)] for name in names},
+        read_by_programs=sorted(sent(dict.fromkeys(unseen, "-"))),
         unloading_scripts=sorted(name for name, code in scripts if name.isprintable() and UNLOADS_MODULES.search(code)),
     )
 

@@ -26,3 +26,4 @@ class Profile(Record):
     after_login: Variables  # and of `Submitter.login_env`
     trials: dict[bytes, Trials]  # for each variable that it sets or reads
     unloading_scripts: list[str] = []  # the names of the job's scripts that unload modules
+    read_by_programs: list[bytes] = []  # that it runs. For these variables, only a value that was tried is known

@@ -15,7 +15,9 @@ SHORTEST_WALL_S = 600
 SHRUNK_WALL_S = 3600  # down to which a queue may shorten a pilot, so that it ends before a reservation
 LIMIT_LASTS_S = 86400.0
 # Words of sbatch and qsub that may mean a pilot is too long, unless they are about the number of jobs.
-_MAY_BE_TOO_LONG = re.compile(r"time limit|wall ?(time|duration)|minutes|violates queue and/or server resource", re.I)
+_MAY_BE_TOO_LONG = re.compile(
+    r"time limit|wall ?(time|duration)|minutes|violates queue and/or server resource|all possible destinations", re.I
+)
 _TOO_MANY_JOBS = re.compile(r"(Max|Grp)Submit")
 
 
