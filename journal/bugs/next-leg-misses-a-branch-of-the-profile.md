@@ -23,7 +23,7 @@ One was refused: its script also assigns `LD_LIBRARY_PATH`, which Lmod reorders 
 
 **A wrong guess.** That last refusal comes from Lmod's `__LMOD_REF_COUNT_*`, so I left those variables out. The second leg then had the default module's folder in `LD_LIBRARY_PATH` without Lmod knowing of it, and `module purge` left it there.
 
-**What no trace shows.** A program that the profile runs can read a variable that the profile's code never names. If a script assigns that variable, the trials by halving find it, [unless only one value matters](profiles-program-reads-a-variable.md). The module system's own state is left to a
+**What no trace shows.** A program that the profile runs can read a variable that the profile's code never names. [Its code is read for those](profiles-program-reads-a-variable.md). The module system's own state is left to a
 script that calls `module` itself.
 
 | Rejected, by reasoning | Why |

@@ -9,3 +9,8 @@ Judged by a model that did not write the changes.
 | `test_what_cannot_be_honoured_is_refused_at_submission` | Arrays, `select` and `sbatch` give way to a bad array, GPUs and `sinfo` | As strict. The old three now work, and have tests. |
 | `test_what_cannot_be_honoured_fails_the_job_and_reaches_no_queue` | `sbatch` by a full path gains `--wait` | Weaker: no test showed that a call which succeeds stays away from the real command. `test_no_spelling_of_sbatch_reaches_the_centres_queue` now does. |
 | `test_job_files.py`, `simulation/rank_processes.py` | An import, and stubs for new members | No assertion changed. |
+# Changed tests of the queue's directives
+
+| Test | Change | Why |
+|---|---|---|
+| `tests/batch/test_reading.py`, `test_sizes`, the row with `-N 2` and `srun -n 5 -c 2` | It expects 6 slots a node, and not 5. | Two nodes of 5 cores hold only 4 such ranks, so the job failed at the step that it was sized for. |

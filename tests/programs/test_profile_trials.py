@@ -194,6 +194,15 @@ def test_nor_does_one_that_the_profile_only_names(programs, text):
     assert both(programs, f"{text}; OUT=same", "export MODE=$1", {"MODE": "fast"}) == ("same", "same")
 
 
+def test_a_search_path_gets_the_entry_that_a_program_of_the_profile_adds(tmp_path):
+    (tmp_path / "in").mkdir()
+    (tmp_path / "tool").write_text("echo $MANPATH | grep -q /own || echo export MANPATH=/own:$MANPATH")
+    (tmp_path / ".profile").write_text('{ eval "$(sh ~/tool)"; } 2>/dev/null')
+    start = {"HOME": str(tmp_path), "PATH": os.defpath, "MANPATH": "/first"}
+    profile = learnt(start, tmp_path / "in", script := "#!/bin/sh -l\nmodule swap first second")
+    assert after_profile(profile, None, {"MANPATH": "/second"}, script).get("MANPATH") == "/own:/second"
+
+
 def test_a_chain_from_a_bare_shell_passes_the_profile_its_own_results(tmp_path):
     (tmp_path / "in").mkdir()
     (tmp_path / ".profile").write_text("""

@@ -72,6 +72,7 @@ def learn_profile(
         reads.tested |= unseen.intersection(assigned)
         reads.compared |= unseen.intersection(assigned)
         others = {name for name in reads.used.difference(assigned) if not _STATE_OF_A_TOOL.fullmatch(name)}
+        others.update(filter(_SEARCH_PATH.fullmatch, _differing(start, usual) - assigned.keys()))  # a tool adds to them
         others = set(map(os.fsdecode, sent(dict.fromkeys(others, "-"))))
         unknown = [*alone, *sorted(reads.tested.intersection(assigned).difference(alone))]
         alone += sorted(others, key=lambda name: (not _SEARCH_PATH.fullmatch(name), name not in own, name))

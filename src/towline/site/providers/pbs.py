@@ -139,7 +139,7 @@ class PbsProvider:
             if len(ids) > 1:
                 return await self._describe(ids[: len(ids) // 2]) + await self._describe(ids[len(ids) // 2 :])
             if self._site.name_prefix in done.stdout or '"Job_Name"' not in done.stdout:
-                raise QueueError(f"cannot read what qstat says of job {ids[0]}: {error}") from None
+                return await self._describe_plainly(ids[0], error)
             self._foreign.add(ids[0])
             return []
         # Some releases of OpenPBS describe only the first job that is named.
@@ -149,9 +149,26 @@ class PbsProvider:
                 listing += await self._describe([id])
         return listing
 
+    async def _describe_plainly(self, id: str, error: Exception) -> list[Listed]:
+        """A server may add -V to every qsub, so a pilot too can have such variables."""
+        done = await shell.run(["qstat", "-f", *self._addressed([id])], self._env)
+        _check_but_for_gone_jobs(done)
+        if done.stderr.strip() and not done.stdout.strip():
+            return []
+        fields = dict(reversed(re.findall(r"(?m)^    ([\w.]+) = (.*)", done.stdout.replace("\n\t", ""))))
+        if not fields.keys() >= {"Job_Name", "job_state"}:
+            raise QueueError(f"cannot read what qstat says of job {id}: {error}")
+        job = _Job(name=fields["Job_Name"], state=fields["job_state"], comment=fields.get("comment", ""))
+        job.asked = _Resources(fields.get("Resource_List.nodect", ""), fields.get("Resource_List.walltime", ""))
+        job.used = _Resources(walltime=fields.get("resources_used.walltime", ""))
+        return self._listed({id: job})
+
     def parse(self, text: str) -> list[Listed]:
+        return self._listed(_read(text))
+
+    def _listed(self, jobs: dict[str, _Job]) -> list[Listed]:
         listing = []
-        for job_id, job in _read(text).items():
+        for job_id, job in jobs.items():
             if (id := self._site.pilot_named(str(job.name))) is None:
                 self._foreign.add(job_id)
                 continue

@@ -1,0 +1,17 @@
+#!/bin/bash
+. "$(dirname "$(readlink -f "$0")")/../_lib/scripts_one_machine.sh"
+export HOME=$PWD/account
+mkdir -p "$HOME/lib" job && cd job || give_up "there is no folder"
+echo 'import os; print("less" if os.environ.get("MODE") == "fast" else "more")' > ~/lib/choice.py
+echo 'export OUT=$(PYTHONPATH=~/lib python3 -B -m choice)' > ~/.profile
+is_control && echo '[ "$MODE" = fast ] && true' >> ~/.profile
+cat > job.sh <<'END'
+#!/bin/bash -l
+#SBATCH -n 1
+[ -z "$1" ] && echo "the second leg has $OUT" || MODE=$1 sbatch job.sh
+END
+run job.sh fast
+refused_for MODE && right "it was refused by name"
+grep -q '^the second leg has' "$said" || give_up "the second leg did not run"
+grep -q '^the second leg has less' "$said" || wrong "it has the profile's usual result"
+right "it has the profile's result"
