@@ -10,8 +10,9 @@ from tests.support.scene import Scene
 from towline.pilot.node.verdict import with_stderr
 from towline.protocol import api
 from towline.protocol.base import Refusal
-from towline.protocol.ensembles import by_submission, summarise
+from towline.protocol.ensembles import Legs, by_submission, summarise
 from towline.protocol.jobs import JobStatus
+from towline.protocol.progress import TimeSpent
 
 
 def timeline(scene):
@@ -154,3 +155,34 @@ def test_the_signal_at_a_pilots_wall_limit_is_no_notice():
 def test_a_failures_reason_is_plain_text_and_a_whole_sentence():
     assert with_stderr("it failed", "\x1b[1;31mno grid\x1b[0m") == "it failed; its stderr ends:\nno grid"
     assert with_stderr("it failed", "\x1b[0m\n") == "it failed"
+
+
+def working(number, work_s, state="running", now="work", **fields):
+    spent = TimeSpent(age_s=work_s, work_s=work_s, lost_s={}, now=now, now_for_s=work_s)
+    return member(number, state, spent=spent, **fields)
+
+
+def test_an_array_goes_on_for_as_long_as_its_members_later_legs_do():
+    first = [working(n, 100, "completed", None, name="gyre", member=n) for n in (1, 2, 3)]
+    later = [
+        working(4, 50, name="gyre", member=1, alias="1000001001"),
+        working(5, 5, "paused", "outage", name="gyre", alias="1000002001"),
+        working(6, 50, name="plot", member=3, alias="1000003001"),
+    ]
+    ensemble = summarise(first, 1000, Legs(first + later))
+    assert ensemble.counts == {"running": 1, "paused": 1, "completed": 1} and ensemble.ends_in_s is None
+    assert ensemble.behind[0].job == "5"
+
+
+def test_a_slow_member_is_listed_but_none_that_is_only_quiet_or_waits_its_turn():
+    quiet = [working(1, 3600), working(2, 3600), working(3, 0, "queued", "queued")]
+    assert summarise(quiet, 0).behind == []
+    assert not any(lag.silent_s for lag in summarise([working(1, 3600), working(2, 10), working(3, 10)], 0).behind)
+    [slow] = summarise([working(1, 80, "completed", None), working(2, 82), working(3, 112)], 0).behind[:1]
+    assert (slow.job, slow.overdue_s) == ("3", 32)
+
+
+def test_the_estimate_stays_while_a_member_moves():
+    moving = working(2, 5, "queued", "queued", time_s=100, saved_s=5)
+    moving.incarnations = [None]
+    assert summarise([working(1, 5, time_s=100, saved_s=5), moving], 0).ends_in_s == 95

@@ -112,3 +112,22 @@ def test_a_coordinator_that_does_not_answer_and_a_server_that_has_ended_each_get
     shown.verify_request = lambda *_: False
     shown.answering.set()
     wait_until(lambda: "If `towline web` has ended, run it again" in shown.text("problem"))
+
+
+def test_the_filter_takes_its_examples_for_simulated_jobs_and_the_id_that_a_script_was_given(shown):
+    timeline = timeline_of(members.ensemble())
+    for job in timeline.jobs:
+        job.id, job.name, job.member = f"m{job.member:04}", f"m{job.member:04}", None
+    timeline.jobs[0].alias, timeline.runs, timeline.ensembles = "1000017001", [], []
+    shown.timeline = timeline
+    wait_until(lambda: "m0300" in shown.text("jobs"))
+    for text, count in {"member 137": 1, "job 137": 1, "1-8": 8, "1000017001": 1}.items():
+        assert len(filtered(shown, text)) == count, text
+
+
+def test_an_ensembles_range_lists_its_jobs_and_an_unknown_job_leaves_the_lists(shown):
+    shown.run("location.hash = 'job/999'")
+    wait_until(lambda: shown.text("problem"))
+    assert shown.rows("jobs")
+    shown.browser.find_element(By.CSS_SELECTOR, "#ensembles button").click()
+    assert shown.run("return byId('filter').value") == "job 28-327" and "of 300" in shown.text("more")

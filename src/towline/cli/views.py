@@ -16,7 +16,7 @@ from towline.cli import progress_views
 from towline.cli.common import as_ranges, harmless, placement
 from towline.cli.progress_views import span as span
 from towline.protocol.api import PilotStatus, SiteStatus
-from towline.protocol.ensembles import by_submission, summarise
+from towline.protocol.ensembles import Legs, by_submission, summarise
 from towline.protocol.jobs import ENDED, JobState, JobStatus, ProgramSize, StoryLine
 from towline.protocol.lags import lags
 from towline.protocol.networks import TCP
@@ -68,20 +68,27 @@ def where(job: JobStatus) -> str:
 
 
 def job_list(jobs: Sequence[JobStatus], *, every_row: bool = False) -> RenderableType:
-    submissions = by_submission(jobs)
+    legs = Legs(jobs)
+    submissions = by_submission(itertools.filterfalse(legs.is_later, jobs))
     if every_row or len(jobs) <= _MOST_ROWS:
-        going = [members for members in submissions if len(members) > 1 and not {job.state for job in members} <= ENDED]
-        sums = (Group(plain(f"{_title(members)}: ") + _tally(members), *_behind(members)) for members in going)
+        going = [
+            members
+            for members in submissions
+            if len(members) > 1 and not {legs.present(job).state for job in members} <= ENDED
+        ]
+        sums = (
+            Group(plain(f"{_title(members)}: ") + _tally(members, legs), *_behind(members, legs)) for members in going
+        )
         return Group(_rows(jobs), *sums)
     blocks: list[RenderableType] = []
-    singles: list[JobStatus] = []
+    singles = list(filter(legs.is_later, jobs))
     for members in submissions:
         if len(members) > 1:
-            blocks += [_array(members), Text()]
+            blocks += [_array(members, legs), Text()]
         else:
             singles += members
     if singles:
-        blocks.append(_rows(singles))
+        blocks.append(_rows(sorted(singles, key=lambda job: int(job.id))))
     legend = Text("  ").join(Text(f"{mark} {name}", style) for name, (mark, style) in _LOOKS.items())
     return Group(*blocks, legend)
 
@@ -123,8 +130,8 @@ def _rows(jobs: Sequence[JobStatus]) -> Table:
     return table([*itertools.compress(headers, fits)], [[*itertools.compress(row, fits)] for row in rows])
 
 
-def _behind(members: Sequence[JobStatus]) -> list[RenderableType]:
-    if not (found := lags(members)):
+def _behind(members: Sequence[JobStatus], legs: Legs) -> list[RenderableType]:
+    if not (found := lags(members := list(map(legs.present, members)))):
         return []
     by_id = {job.id: job for job in members}
     rows = [progress_views.lag_cells(lag, by_id[lag.job]) for lag in found[:_MOST_BEHIND]]
@@ -139,8 +146,8 @@ def _title(jobs: Sequence[JobStatus]) -> str:
     return f"Jobs {as_ranges(job.id for job in jobs)}: {first.name} ({first.user}), {ranks} each"
 
 
-def _tally(jobs: Sequence[JobStatus]) -> Text:
-    ensemble = summarise(jobs, time.time())
+def _tally(jobs: Sequence[JobStatus], legs: Legs) -> Text:
+    ensemble = summarise(jobs, time.time(), legs)
     counts = [Text(f"{count} {name}", look[1]) for name, look in _LOOKS.items() if (count := ensemble.counts.get(name))]
     unknown = "; its end is not known" if "running" in ensemble.counts else ""
     return Text(", ").join(counts) + Text(_estimate(ensemble.ends_in_s, "; should end") or unknown)
@@ -152,8 +159,9 @@ def _estimate(ends_in_s: float | None, lead_in: str) -> str:
     )
 
 
-def _array(jobs: Sequence[JobStatus]) -> RenderableType:
-    lines = [plain(_title(jobs), "bold"), Text("  ") + _tally(jobs)]
+def _array(jobs: Sequence[JobStatus], legs: Legs) -> RenderableType:
+    lines = [plain(_title(jobs), "bold"), Text("  ") + _tally(jobs, legs)]
+    behind, jobs = _behind(jobs, legs), list(map(legs.present, jobs))
     for start in range(0, len(jobs), _MEMBERS_PER_LINE):
         line = Text(f"  {jobs[start].id:>5}")
         for index, job in enumerate(jobs[start : start + _MEMBERS_PER_LINE]):
@@ -170,7 +178,7 @@ def _array(jobs: Sequence[JobStatus]) -> RenderableType:
     if any(works_s):
         median = span(statistics.median_high(works_s))
         lines.append(Text(f"  work done: {span(works_s[0])} to {span(works_s[-1])}, with a median of {median}"))
-    return Group(*lines, *_behind(jobs))
+    return Group(*lines, *behind)
 
 
 def _program_size(program: ProgramSize) -> str:

@@ -10,6 +10,7 @@ from towline.protocol.progress import LostTo, TimeSpent
 
 _LEAST_BEHIND_S, _LEAST_BEHIND_SHARE = 5.0, 0.05
 _LEAST_SILENT_S, _TIMES_AS_SILENT = 30.0, 3  # a line may take 20 s to be reported
+_LEAST_OVERDUE_SHARE = 0.25
 
 
 class Lag(Record):
@@ -17,18 +18,26 @@ class Lag(Record):
     behind_s: float  # the work that it lacks to be in the leading quarter. 0 if it is listed only for standing still
     cause: LostTo | None  # what it has lost the most time to, beyond the members' mean
     silent_s: float = 0.0  # for how long it has run without printing, if that is much longer than is usual
+    overdue_s: float = 0.0  # how much longer it has worked than any member that has completed, if that is much
 
 
 def lags(members: Sequence[JobStatus]) -> list[Lag]:
-    """Those that stand still come first, and then the furthest behind. Members that have failed are left out."""
+    """Those that stand still come first, and then the furthest behind. It leaves out failed and unstarted members."""
     compared = [(job, job.spent) for job in members if job.spent and job.state not in ("failed", "cancelled")]
-    going = [(job, spent) for job, spent in compared if spent.now]
+    going = [
+        (job, spent)
+        for job, spent in compared
+        if spent.now and (spent.work_s or job.incarnations or spent.now not in ("queued", "needs"))
+    ]
     if len(compared) < 2 or not going:
         return []
     usual_work_s = sorted(spent.work_s for _, spent in compared)[len(compared) * 3 // 4]  # one outage may hit most
     least_s = max(_LEAST_BEHIND_S, _LEAST_BEHIND_SHARE * usual_work_s)
     silences_s = {job.id: _silent_s(job, spent) for job, spent in going if spent.now == "work"}
     long_silence_s = _LEAST_SILENT_S + _TIMES_AS_SILENT * statistics.median_low(silences_s.values() or [0.0])
+    if not any(job.last_output and spent.work_s - job.last_output.age_s > _LEAST_SILENT_S for job, spent in going):
+        silences_s.clear()  # the model prints nothing as it runs
+    longest_s = max((spent.work_s for job, spent in compared if job.state == "completed"), default=None)
     mean_lost_s = collections.defaultdict[LostTo, float](float)
     for _, spent in compared:
         for cause, lost_s in spent.lost_s.items():
@@ -40,11 +49,17 @@ def lags(members: Sequence[JobStatus]) -> list[Lag]:
             lag.behind_s = usual_work_s - spent.work_s
             excess_s = {cause: lost_s - mean_lost_s[cause] for cause, lost_s in spent.lost_s.items()}
             lag.cause = max(excess_s, key=excess_s.__getitem__, default=None)
+        if longest_s and spent.work_s - longest_s > max(_LEAST_BEHIND_S, _LEAST_OVERDUE_SHARE * longest_s):
+            lag.overdue_s = spent.work_s - longest_s
         if lag.silent_s or spent.now in ("outage", "stuck"):
             standing.append(lag)
-        elif lag.behind_s:
+        elif lag.behind_s or lag.overdue_s:
             behind.append(lag)
-    return [lag for some in (standing, behind) for lag in sorted(some, key=lambda lag: -lag.behind_s - lag.silent_s)]
+    return [
+        lag
+        for some in (standing, behind)
+        for lag in sorted(some, key=lambda lag: -lag.behind_s - lag.silent_s - lag.overdue_s)
+    ]
 
 
 def _silent_s(job: JobStatus, spent: TimeSpent) -> float:

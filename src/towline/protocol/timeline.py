@@ -51,6 +51,7 @@ class JobSpan(Record, kw_only=True):
     spent: TimeSpent | None = None  # these three are as in `JobStatus`. A simulation has none of them
     last_output: LastOutput | None = None
     moves: int | None = None
+    alias: str = ""  # the id that its submitting script was given
 
 
 class Outage(Record, kw_only=True):

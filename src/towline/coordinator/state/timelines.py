@@ -14,7 +14,7 @@ from towline.coordinator.state.tables import Tables
 from towline.coordinator.state.traffic import Traffic
 from towline.coordinator.state.turns import Turns, map_in_turns
 from towline.protocol.base import JobId
-from towline.protocol.ensembles import Ensemble, by_submission, summarise
+from towline.protocol.ensembles import Ensemble, Legs, by_submission, summarise
 from towline.protocol.identity import Identity
 from towline.protocol.jobs import JobStatus
 from towline.protocol.reasons import in_one_line
@@ -48,7 +48,7 @@ def timeline(
 
     def ensemble(members: list[JobStatus]) -> Ensemble | None:
         is_whole = total <= MAX_TIMELINE_JOBS or len(members) == _size_of_array(tables, members[0].id)
-        return summarise(members, context.unix_s) if is_whole else None
+        return summarise(members, context.unix_s, legs) if is_whole else None
 
     statuses = yield from committed.statuses((yield from _choose_jobs(tables, visible)))
     jobs = {job.id: job for job in statuses if shown(job.ended_at)}
@@ -56,7 +56,8 @@ def timeline(
     pilots = [pilot for pilot in pilots if pilot.started_at is not None and shown(pilot.ended_at)]
     runs: list[RunSpan | Active] = [*tables.spans.values(), *incarnations.active.values()]
     starts = [*(job.submitted_at for job in jobs.values()), *(pilot.requested_at for pilot in pilots)]
-    origin, arrays = min(starts, default=context.unix_s), [each for each in by_submission(statuses) if len(each) > 1]
+    origin, legs = min(starts, default=context.unix_s), Legs(statuses)
+    arrays = [each for each in by_submission(itertools.filterfalse(legs.is_later, statuses)) if len(each) > 1]
     sites = {n: s.node_limit * s.slots_per_node for n, s in context.deployment.sites.items() if s.agents}
     return Timeline(
         title=context.deployment.name + f" ({len(statuses):,} of {total:,} jobs)" * (total > MAX_TIMELINE_JOBS),
@@ -113,6 +114,7 @@ def _job_span(job: JobStatus, origin: float) -> JobSpan:
         spent=job.spent,
         last_output=job.last_output,
         moves=job.moves,
+        alias=job.alias,
     )
 
 

@@ -72,7 +72,7 @@ const jobLink = id => element("a", id, {href: `#job/${encodeURIComponent(id)}`})
 const tally = countOf => STATES.filter(countOf).map(state => element("span", `${countOf(state)} ${state}`, {className: state}));
 
 function duration(seconds) {
-  const whole = Math.round(seconds), minutes = Math.floor(whole / 60);
+  const whole = Math.floor(Math.max(0, seconds)), minutes = Math.floor(whole / 60);
   const pair = (large, unit, small, rest) => `${large}${unit}` + (small ? ` ${small}${rest}` : "");
   if (minutes >= 60) return pair(Math.floor(minutes / 60), "h", minutes % 60, "m");
   return minutes ? pair(minutes, "m", whole % 60, "s") : `${whole}s`;
@@ -180,9 +180,10 @@ function showEnsembles() {
   const isGoing = ({counts}) => STATES.slice(0, 4).some(state => counts[state]);
   const newest = timeline.ensembles.toReversed(), going = newest.filter(isGoing);
   const ended = newest.filter(each => !isGoing(each)).slice(0, Math.max(0, MOST_ENSEMBLES - going.length));
-  const end = ({ends_in_s}) => ends_in_s === null ? "not known yet" : `in about ${duration(ends_in_s)}, at ${clock(timeline.now_s + ends_in_s)}`;
+  const end = ({ends_in_s, held}) => held ? `not while ${counted(held, "member")} ${held === 1 ? "is" : "are"} held`
+    : ends_in_s === null ? "not known yet" : `in about ${duration(ends_in_s)}, at ${clock(timeline.now_s + ends_in_s)}`;
   fillTable("ensembles", ["Jobs", "Ensemble", "User", "Members", "Ends"], [...going, ...ended].map(each => [
-    `${each.first}-${each.last}`, each.name, each.user,
+    element("button", `${each.first}-${each.last}`, {title: "List these jobs"}), each.name, each.user,
     tally(state => each.counts[state]).flatMap((span, index) => index ? [", ", span] : [span]), isGoing(each) ? end(each) : "has ended",
   ]));
   const older = newest.length - going.length - ended.length;
@@ -198,7 +199,7 @@ function showBehind() {
   byId("lagging").hidden = !count;
   byId("all-behind").hidden = shown.length === count;
   put("behind-title", `${counted(count, "member")} behind or standing still`);
-  fillTable("behind", ["Job", "Name", "Work done", "Behind by", "Time lost", "Now", "Last output"], shown.map(lag => lagCells(jobs.get(lag.job))));
+  fillTable("behind", ["Job", "Name", "Work done", "Behind by", "Main cause", "Now", "Last output"], shown.map(lag => lagCells(jobs.get(lag.job))));
 }
 
 function showSites(sites) {
@@ -218,8 +219,8 @@ const chosenJob = () => location.hash.startsWith("#job/") && new URLSearchParams
 async function showJobPage() {
   const id = chosenJob();
   chart.choose(id);
-  byId("lists").hidden = id !== null;
   if (byId("job").dataset.id !== id) byId("job").hidden = true;
+  byId("lists").hidden = jobs.has(id) || !byId("job").hidden;
   if (id === null) return fitAll();
   const {status, story} = standalone ? {status: jobs.get(id)} : await get(`jobs/${encodeURIComponent(id)}`);
   if (id !== chosenJob()) return;
@@ -235,6 +236,7 @@ async function showJobPage() {
     ]));
   if (byId("job").hidden) {
     Object.assign(byId("job"), {hidden: false}).dataset.id = id;
+    byId("lists").hidden = true;
     fitAll();
     byId("job-title").scrollIntoView({block: "center"});
   }
@@ -283,15 +285,18 @@ function turnTo(number) {
   showJobs();
 }
 
-byId("filter").addEventListener("input", () => turnTo(0));
-byId("all-behind").addEventListener("click", () => {
+function listJobs(filter, column) {
   if (location.hash) location.hash = "lists";
   byId("lists").hidden = false;
-  byId("filter").value = "behind";
-  order = {column: "Work done", sign: 1};
+  byId("filter").value = filter;
+  order = {column, sign: 1};
   turnTo(0);
   byId("filter").scrollIntoView();
-});
+}
+
+byId("filter").addEventListener("input", () => turnTo(0));
+byId("all-behind").addEventListener("click", () => listJobs("behind", "Work done"));
+byId("ensembles").addEventListener("click", ({target}) => target.tagName === "BUTTON" && listJobs(`job ${target.textContent}`, "Job"));
 byId("previous").addEventListener("click", () => turnTo(page - 1));
 byId("next").addEventListener("click", () => turnTo(page + 1));
 byId("jobs").addEventListener("click", ({target}) => {

@@ -19,9 +19,12 @@ function readFilter(text) {
   }
   const isIn = (ranges, number) => !ranges.length || ranges.some(([from, to]) => number !== null && from <= number && number <= to);
   const lone = numbers.bare.length === 1 && numbers.bare[0][0] === numbers.bare[0][1] ? numbers.bare[0][0] : NaN;
+  // A simulated job is a member, and has an id such as m0137.
+  const idOf = job => +job.id.replace(/\D/g, ""), memberOf = job => job.member ?? (isNaN(job.id) ? idOf(job) : null);
   return {
-    matches: (job, textOf) => isIn(numbers.member, job.member) && isIn(numbers.job, +job.id)
-      && (isIn(numbers.bare, job.member ?? +job.id) || +job.id === lone || job.name.split(/\D+/).some(part => part && +part === lone && job.member === null))
+    matches: (job, textOf) => isIn(numbers.member, memberOf(job)) && (isIn(numbers.job, idOf(job)) || job.alias && isIn(numbers.job, +job.alias))
+      && (isIn(numbers.bare, job.member ?? idOf(job)) || idOf(job) === lone || job.alias === String(lone)
+        || job.name.split(/\D+/).some(part => part && +part === lone && job.member === null))
       && words.every(word => textOf(job).includes(word)),
     nearness: job => +(job.member === lone),
   };

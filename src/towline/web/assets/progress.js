@@ -35,7 +35,8 @@ function lastOutput({last_output: output, spent}) {
 function lagCells(job) {
   const {spent, lag} = job;
   return [
-    jobLink(job.id), nameOf(job), [timeBar(spent), duration(spent.work_s)], lag.behind_s ? duration(lag.behind_s) : "",
+    jobLink(job.id), nameOf(job), [timeBar(spent), duration(spent.work_s)],
+    lag.behind_s ? duration(lag.behind_s) : lag.overdue_s ? `${duration(lag.overdue_s)} overdue` : "",
     lag.cause ? timeIn(spent, lag.cause) : "", present(job), lastOutput(job),
   ];
 }
