@@ -30,6 +30,9 @@ def upgrade(s, *unended):
 
 def sh(s, code):
     """Runs shell code with the stand-ins of the release that is in use."""
+    if not s.file.exists():
+        s.tl("init", must=True)
+        s.tl("up", must=True)
     s.tl("stand-ins", s.top / "stand-ins", must=True)
     env = dict(os.environ, HOME=str(s.account), PATH=f"{s.top}/stand-ins:/usr/bin:/bin")
     done = subprocess.run(["sh", "-ec", code], cwd=s.work, env=env, input="", capture_output=True, text=True)
