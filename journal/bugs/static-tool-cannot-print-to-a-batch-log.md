@@ -1,9 +1,19 @@
 # static-tool-cannot-print-to-a-batch-log
 
-Open. A static or Go tool in a batch script fails the job as soon as it prints, since its standard output is `slurm-N.out`, one of the job's files. The error names the file and the cause. `tool 2>&1 | cat` works.
+A listed issue of `1d6c495b`. A static or Go tool in a batch script failed the job as soon as it printed, since its standard output was `slurm-N.out`,
+one of the job's files.
 
-**Why it is open.** A write needs the file's lock, the token for an append, the bytes that a cut still needs set aside, and a record in the log. Only the library does that, and the kernel does not say when a call that the proxy has
-let go on has ended. The proxy could make the write itself, on a copy of the descriptor, but that is the library's write path a second time. A pipe in the descriptor's place would need a process to drain it, in order with the script's
-own lines.
+**Cause.** A write needs the file's lock, the token for an append, and a record in the log. Only the file library does that, and such a tool does not
+load it.
 
-**Test.** `tests/known_issues/test_files.py`.
+**Fix.** The script's starter names its output files in a variable. If a process executes such a tool while stdout or stderr appends to one of them,
+`native/launcher/relay.c` runs in its place. It starts the tool with a pipe, copies through the library, passes signals on, and ends with the tool's
+status once all is written. So the script's next line comes after the tool's last.
+
+**Not taken.** The proxy could have a write made for the tool while the kernel holds the call. But a signal makes the kernel repeat a held call, and
+Go's runtime sends many, so lines could come twice. A copier beside the tool would keep its process id, and lose the order of the lines.
+
+**Cost.** One more process for each such tool, and `$!` is the relay's id. A signal to the whole group reaches the tool twice. `tool >file` and `env
+-i tool` still fail the job, with the cause.
+
+**Test.** `tests/end_to_end/test_script_ends.py`, and `tests/pilot/test_step_ends.py` through moves.

@@ -1,5 +1,6 @@
 /* A static or Go program makes its own system calls, so this library cannot map its paths. pilot/files/tracer.py does.
  * For nodes that forbid tracing, the paths in its arguments and environment are replaced by real ones beforehand. */
+#include "batch_script.h"
 #include "mapping.h"
 #include <elf.h>
 #include <stdio.h>
@@ -62,7 +63,28 @@ static char *default_threads(char **env, char *room, size_t room_bytes) {
     return !*env && threads && snprintf(room, room_bytes, "OMP_NUM_THREADS=%d", threads) ? room : 0;
 }
 
+/* launcher/relay.c executes the program again, with a pipe in the place of the script's output file. */
+static long execute_behind_relay(struct call *call, long (*make)(struct call *)) {
+    size_t count = count_words((char **)call->arg[1]);
+    char *arguments[count + 3];
+    arguments[0] = "towline-relay";
+    arguments[1] = (char *)call->arg[3]; /* the path as it was given */
+    for (size_t i = 0; i < count; i++) arguments[i + 2] = ((char **)call->arg[1])[i];
+    arguments[count + 2] = 0;
+    call->arg[0] = call->arg[3] = (long)"/proc/self/fd/1023/native/towline-relay";
+    call->arg[1] = (long)arguments;
+    return make(call);
+}
+
+/* The relay finds the files by its own variables. */
+static int needs_relay(char **env) {
+    if (!script_log_at(1) && !script_log_at(2)) return 0;
+    while (env && *env && strncmp(*env, LOGS_VARIABLE "=", sizeof LOGS_VARIABLE)) env++;
+    return env && *env;
+}
+
 long execute_with_real_paths(struct call *call, long (*make)(struct call *)) {
+    if (needs_relay((char **)call->arg[2])) return execute_behind_relay(call, make);
     char **old_arguments = (char **)call->arg[1], **old_env = (char **)call->arg[2];
     size_t arguments = count_words(old_arguments), variables = count_words(old_env);
     char *new_arguments[arguments + 1], *new_env[variables + 2], text[ROOM_BYTES], threads[32];

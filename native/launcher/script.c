@@ -64,6 +64,14 @@ static void name_script(char **argv) {
         give_up(path);
 }
 
+static void name_logs(const int readers[3]) {
+    char logs[2 * LOG_NAME_BYTES] = "";
+    struct stat file;
+    for (int fd = 1; fd < 3; fd++)
+        if (readers[fd] && !fstat(readers[fd], &file)) name_log(logs + strlen(logs), &file);
+    if (setenv(LOGS_VARIABLE, logs, 1)) give_up(LOGS_VARIABLE);
+}
+
 /* What has been copied of a file. Each look compares its two ends, and the look at the script's end all of it. */
 static struct copied {
     char start[COMPARED_BYTES], end[COMPARED_BYTES];
@@ -131,6 +139,7 @@ int main(int argc, char **argv) {
     if (script < 0) give_up("fork");
     if (!script) {
         name_script(argv);
+        name_logs(readers);
         for (int fd = 0; fd < 3; fd++) dup2(files[fd], fd);
         sigprocmask(SIG_SETMASK, &usual, 0);
         execvp(argv[PROGRAM], argv + PROGRAM);

@@ -1,4 +1,6 @@
-"""What a batch script's output holds when the script has ended."""
+"""What a batch script's output holds when the script has ended, and how it ends its steps."""
+
+import subprocess
 
 import pytest
 
@@ -16,3 +18,38 @@ AWAIT_COPY = 'until [ "$(cat /proc/$PPID/fdinfo/? | grep -cx "pos:.$(wc -c <log)
 def test_an_output_file_that_is_written_anew_is_shown_anew(me, edit):  # noqa: F811
     write(me, f"#!/bin/bash\n#SBATCH -n 1 -o log\nseq 9000\n{AWAIT_COPY}\nsed '{edit}' log >new\ncat new 1<>log")
     assert me("run", "job.slurm").stdout.endswith((me.cwd / "new").read_text())
+
+
+STATIC_TOOL = b"""
+#include <fcntl.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <unistd.h>
+static void stop(int number) { _exit(write(1, "told\\n", 5)); }
+int main(int argc, char **argv) {
+    signal(SIGTERM, stop);
+    for (int line = 0; line < atoi(argv[1]); line++) printf("%d\\n", line);
+    fflush(stdout);
+    dprintf(2, "%s ready\\n", argv[0]);
+    while (argc > 2) pause();
+    return 7;
+}
+"""
+
+
+@pytest.mark.parametrize("errors", ["log", "errors"])
+def test_a_static_tool_prints_in_order_and_keeps_its_name_status_and_signals(me, errors):  # noqa: F811
+    subprocess.run(["cc", "-static", "-xc", "-", "-o", me.cwd / "tool"], input=STATIC_TOOL, check=True)
+    script = f"""#!/bin/bash
+        #SBATCH -n 1 -o log -e {errors}
+        echo first; ./tool 30000; echo $?
+        for signal in TERM KILL; do
+            (exec -a $signal $PWD/tool 0 wait) & until grep -q "$signal ready" {errors}; do sleep 0.05; done
+            {{ kill -$signal $!; wait $!; }} 2>/dev/null; echo $?
+        done
+        while pgrep -s 0 -x -r S,t tool >/dev/null; do sleep 0.05; done
+    """
+    write(me, script)
+    lines = ["first", *map(str, range(30000)), "./tool ready", "7", "TERM ready", "told", "5", "KILL ready", "137"]
+    assert me("run", "job.slurm").stdout.splitlines() == [each for each in lines if errors == "log" or " " not in each]

@@ -67,6 +67,14 @@ class Script:
     def flags(self):
         return self.chance.choice(launcher_lines.SRUN + launcher_lines.ANY_MPIEXEC)
 
+    def unusual_output(self):
+        name = f"out{next(self.names)}"
+        left = f"srun -n 1 sh -c 'seq 90000; sleep 0.2; echo whole >{name}' 2>/dev/null | head -n 1"
+        model = (
+            "log=$0.$SLURM_PROCID; echo a; until [ -s $log ]; do sleep 0.1; done; mv $log $log.kept; sleep 0.2; echo b"
+        )
+        return f"{left}\nsrun -n 2 -o {name}.%t sh -c '{model}' {name}"
+
     def with_input(self):
         source, count = f"seq {self.chance.choice([1, 1000, 9000])}", self.chance.randint(1, SLOTS)
         return self.chance.choice([f"{source} | srun -n {count} cksum", "seq 99 | mpiexec -n 1 cksum"])
@@ -94,7 +102,7 @@ class Script:
         kinds += [*self.chance.choices(kinds, k=3), *[self.flags] * 4]
         lines = [kind() for kind in self.chance.sample(kinds, len(kinds))]
         last = f"srun -n 2 sh -c 'exit {self.chance.choice([0, 0, 5])}'"
-        return script_of([*lines, last])
+        return script_of([*lines, self.unusual_output(), last])
 
 
 def script_of(lines):

@@ -1,6 +1,7 @@
 """A step ends only for its own reasons, and all of its output arrives."""
 
 import shlex
+import subprocess
 import sys
 
 import pytest
@@ -9,6 +10,7 @@ from tests.pilot.test_steps import batch, outcome, through_restarts
 from towline.pilot.node.memory_limits import MemoryLimits
 from towline.protocol.jobs import JobSpec, Program
 from towline.protocol.orders import Broken, Exited
+from towline.protocol.queue_job import QueueJob
 from towline.protocol.steps import Step, StepRequest
 
 
@@ -29,8 +31,8 @@ async def test_a_ranks_log_is_followed_through_a_rename_and_moves(two_sites):
         echo start; echo warned >&2; until [ -s out.$PMI_RANK ] && [ -s err.$PMI_RANK ]; do sleep 0.05; done
         mv out.$PMI_RANK err.$PMI_RANK kept; sleep 0.5; echo end; echo warned again >&2
     """
-    script = f"mkdir kept; srun -o out.%t -e err.%t sh -c '{model}'; ls; cat kept/*"
-    exited, _ = await through_restarts(two_sites, await batch(two_sites, 2, script), seed=1)
+    script = f"mkdir kept; srun -n 2 -o out.%t -e err.%t sh -c '{model}'; ls; cat kept/*"
+    exited, _ = await through_restarts(two_sites, await batch(two_sites, 3, script), seed=1)
     assert await two_sites.printed(exited) == "kept\n" + "warned\nwarned again\n" * 2 + "start\nend\n" * 2
 
 
@@ -99,3 +101,15 @@ async def test_a_filter_clears_its_backlog_although_a_daemon_holds_its_pipe(rig)
     loop = "while read line; do sleep 0.2; echo $line; done"
     script = f"exec > >({loop}); {sys.executable} -c 'import signal; signal.pause()' & seq 9; exit"
     assert (await outcome(rig, 1, script, sites="a"))[1].split() == list("123456789")
+
+
+async def test_a_static_tool_prints_to_the_scripts_log_through_moves(two_sites, tmp_path):
+    (inputs := tmp_path / "in").mkdir()
+    source = b'int main(int argc, char **argv) { write(1, "tool\\n", 5); execvp(argv[1], argv + 1); }'
+    subprocess.run(
+        ["cc", "-include", "unistd.h", "-static", "-xc", "-", "-o", inputs / "tool"], input=source, check=True
+    )
+    script = "for turn in 1 2 3; do ./tool sh -c 'sleep 0.5; echo its child; exit 3'; echo $?; done"
+    queue = QueueJob(queue="slurm", variables={}, output="log", error="log", directory=".")
+    exited, widths = await through_restarts(two_sites, await batch(two_sites, 3, script, inputs, queue=queue), seed=2)
+    assert widths and await two_sites.printed(exited) == "tool\nits child\n3\n" * 3
