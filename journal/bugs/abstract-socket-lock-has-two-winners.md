@@ -1,17 +1,13 @@
-# A script asks for one node, its ranks elect a winner by an abstract Unix socket, and both win
+# Ranks elected a winner by an abstract Unix socket, and both won
 
-**Open.** `tests/known_issues/cases/abstract-socket-lock-has-two-winners/` shows it.
+Found by the tester of the journal's leads, with a script that asked for one node and got two.
 
-Kind: wrong answer
-Rank: 2
-Area: Files
-Promise: docs/unchanged.md, "Results are the same under every placement and restart."
-Trigger: `#SBATCH --nodes=1 --ntasks=2`, and two ranks that `bind` one abstract name. Towline places them on two real nodes.
-Expected: One winner, as under Slurm, or a failure that names the socket, as for another rank's name in `/dev/shm`.
-Got: "winners: 2", and the job completes.
-Cause: native/files/path_calls.c:136 passes over names that begin with a zero byte, so each node's kernel decides alone. Only read.
-Repeats: 3 of 3
-Control: With both ranks on one real node there is one winner.
-Known: journal/leads-daemons.md names it under "Not tried".
-Fix: Give an abstract name one owner in the job, by the rule for `/dev/shm`. A port on the loopback address, a System V key and a POSIX message queue are names of the node too.
-Found by: the tester of the journal's leads
+**Cause.** Abstract names were passed over, so each node's kernel decided alone.
+
+**Fix.** Before a node first binds such a name, it asks the others, as for a name in `/dev/shm`. If one has bound it since the job last started, the job fails and names the socket. Giving the second rank `EADDRINUSE` was ruled out, since it could not connect to the winner. A port on the loopback address is still each node's own.
+
+**Test.** `test_one_abstract_socket_on_two_nodes_fails_the_job` in `tests/files/test_shared_memory.py`.
+
+**Cost.** One round to all nodes for each new name. A program that means to elect one rank on each node in this way is refused too.
+
+**For users.** A job whose ranks bind one abstract socket on two nodes now fails, where `1d6c495b` let both succeed.

@@ -1,17 +1,9 @@
-# `ldd bin/model` in a batch script says "not a dynamic executable" if the inputs take over 16 MB, and the job fails without its files
+# `ldd bin/model` said "not a dynamic executable" if the inputs took over 16 MB
 
-**Open.** `tests/known_issues/cases/ldd-reads-zeros/` shows it.
+Found by the tester of the working directory. The job then failed without its files, or completed with that wrong line.
 
-Kind: crash
-Rank: 2
-Area: Files
-Promise: docs/files.md: "Read-only mappings, `exec` and `dlopen` see the present content."
-Trigger: `ldd`, or `ld.so PROGRAM`, on one of the job's programs whose bytes this node has not fetched: an input of a job with over 16 MB of inputs, a copy after a move, or another node's file.
-Expected: the list of libraries, as in a plain directory.
-Got: "not a dynamic executable", and status 1. Under `set -e` the job fails, with "its newest work could not be saved: its files could not be stored". Without it the job completes with that wrong line if the same node runs the program before the next cut. Otherwise the cut finds that the file "was read without going through the C library".
-Cause: native/files/names.c:360, only read: `needs_nothing` lets the loader start unasked, since it has a soname. src/towline/pilot/files/tracing/filters.py:200 then allows its read of 832 bytes, on the ground that libraries are brought unasked. A program is not, so the loader reads the placeholder's zeros.
-Repeats: 2 of 2, and once after a move
-Control: with 1 MB of inputs, which are all fetched at the start, `ldd` lists the libraries.
-Known: no
-Fix: when the program to execute is a loader, fetch the files that its arguments name, and lay them out if they are deferred. Any other raw read of exactly 832 bytes passes in the same way.
-Found by: the tester of the working directory
+**Cause.** A loader that is run as a program reads the program that it is given by raw calls. The filter lets those pass, since libraries are brought unasked. A program is not, so the loader read the placeholder's zeros.
+
+**Fix.** Before it executes a loader, the process maps that program, which lays it out and brings it (`native/files/loader.c`). A loader is known by its name, `ld*.so*`, so a renamed copy is not covered. Nor is a static program's own read of exactly 832 bytes from another node's new file.
+
+**Test.** `test_the_loader_can_be_given_a_program_that_the_node_lacks` in `tests/files/test_first_uses.py`.

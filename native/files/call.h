@@ -59,7 +59,8 @@ enum {
     REMOVE_ELSEWHERE,
     UNUSED_FAILING,
     WRITE_PROGRAM,
-    LAY_OUT
+    LAY_OUT,
+    BIND_ABSTRACT
 };
 enum { OUTSIDE_CONTENT, OUTSIDE_NAME, OUTSIDE_PERHAPS, OUTSIDE_NAMELESS };
 /* `to` of a request about a path; `from` is then the rank. Earlier releases also send 3 to 5 for files. */
@@ -163,6 +164,8 @@ long run_removal(struct call *call, long (*handler)(struct call *));
 /* outside.c */
 long change_name_outside(struct call *call, int at, const char *path);
 long open_outside(struct call *call, const char *path, const struct stat *status);
+long touch_outside(struct call *call, int at, const char *path, const struct stat *status, int64_t mode);
+__attribute__((noinline)) void note_if_abstract(const struct call *bind);
 long on_opened(struct call *);
 long open_elsewhere(struct call *call, const struct stat *directory);
 int is_closed_to_changes(int at, const char *path);

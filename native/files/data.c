@@ -240,7 +240,11 @@ long change_by_path(struct call *call, int kind, int at, const char *path, int f
     if ((verdict = SYS(newfstatat, at, path, &status, flags))) return verdict;
     struct entry *entry = entry_of(&status);
     if (entry) return change(call, entry, &status, kind, at, path, flags, size);
-    if (!S_ISREG(status.st_mode) || kind == TOUCHED) return PASS;
+    if (kind == TOUCHED) {
+        int64_t mode = sets_mode(call->number) ? call->arg[call->number == SYS_fchmodat ? 2 : 1] & 07777 : UNCHANGED;
+        return touch_outside(call, at, path, &status, mode);
+    }
+    if (!S_ISREG(status.st_mode)) return PASS;
     return consent_for_path(call, (struct request){WRITE_OUTSIDE}, at, path) ?: PASS;
 }
 

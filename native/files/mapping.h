@@ -44,5 +44,7 @@ long with_mapped_paths(struct call *call, long (*make)(struct call *));
 /* Whether the program that is open as `fd` is static or written in Go, and the execve for such a program. */
 int makes_own_calls(int fd);
 long execute_with_real_paths(struct call *call, long (*make)(struct call *));
+/* Before an execve: see loader.c. */
+__attribute__((noinline)) void bring_for_loader(const char *path, char **arguments);
 
 #endif

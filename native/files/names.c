@@ -305,13 +305,23 @@ long on_unlink(struct call *call) {
     return 0;
 }
 
+/* A call keeps one answer, so `result` remembers that the old name may go. */
+static long rename_outside(struct call *call, struct place *old, struct place *new) {
+    if (!call->result && shim_level() >= SINCE_JUDGED_MODES_AND_NAMES) {
+        long verdict = change_name_outside(call, old->at, old->path);
+        if (verdict != PASS) return verdict;
+        call->result = 1;
+    }
+    return change_name_outside(call, new->at, new->path);
+}
+
 long on_rename(struct call *call) {
     long *a = call->arg;
     struct place old, new;
     long result = locate(call, a[0], (char *)a[1], &old) ?: locate(call, a[2], (char *)a[3], &new);
     if (result && result != -ENOENT) return result;
     if (result || !old.status.st_mode) return not_found(call, a[0], (char *)a[1]);
-    if (!old.parent && !new.parent) return change_name_outside(call, new.at, new.path);
+    if (!old.parent && !new.parent) return rename_outside(call, &old, &new);
     if (!old.parent || !new.parent || !old.entry) return -EXDEV;
     if ((int)a[4] & ~RENAME_NOREPLACE) return -EINVAL;
     if (old.entry == new.entry) return perform(call);

@@ -1,5 +1,7 @@
 /* Calls about files outside the job's directory. pilot/files/outside/outside.py judges them. */
 #include "call.h"
+#include <sys/socket.h>
+#include <sys/un.h>
 #include <unistd.h>
 
 long change_name_outside(struct call *call, int at, const char *path) {
@@ -20,6 +22,25 @@ long open_outside(struct call *call, const char *path, const struct stat *status
     if (verdict != -EROFS || mode != O_RDWR) return verdict ?: PASS;
     call->arg[2] &= ~O_ACCMODE;
     return PASS;
+}
+
+/* For a call that sets `mode`, or else times. Scripts often set a mode that a file has already, which is no change.
+ * A call keeps one answer, so `result` remembers that the modes have been compared. */
+long touch_outside(struct call *call, int at, const char *path, const struct stat *status, int64_t mode) {
+    int is_judged = S_ISREG(status->st_mode) || (S_ISDIR(status->st_mode) && mode != UNCHANGED);
+    if (!is_judged || !status->st_nlink || shim_level() < SINCE_JUDGED_MODES_AND_NAMES) return PASS;
+    uid_t user = SYS(geteuid);
+    if (user && status->st_uid != user && (mode != UNCHANGED || is_closed_to_changes(at, path))) return PASS;
+    if (mode != UNCHANGED && !call->result) {
+        struct entry *entry;
+        long verdict = identify(call, at, path, status, &entry);
+        if (verdict) return verdict;
+        int is_brought = entry && entry->flags & BROUGHT;
+        if (mode == ((is_brought ? attributes_beside(file_table, entry)->mode : status->st_mode) & 07777)) return 0;
+        call->result = 1;
+    }
+    struct request request = {WRITE_OUTSIDE, .to = S_ISDIR(status->st_mode) ? RANK_GIVEN_NO_FILE : RANK_GIVEN};
+    return consent_for_path(call, request, at, path) ?: PASS;
 }
 
 /* After an open that gave `result`, of a file that may be an input from outside. */
@@ -46,6 +67,21 @@ static long report_name(struct call *call) {
 void note_if_in_memory(const char *path) {
     if (strncmp(path, "/dev/shm/", strlen("/dev/shm/")) || shim_level() < SINCE_SHM_ACROSS_NODES) return;
     if (!strchr(path + strlen("/dev/shm/"), '/')) run(&(struct call){0, {(long)path}}, report_name);
+}
+
+static long report_binding(struct call *call) {
+    return consent_for_path(call, (struct request){BIND_ABSTRACT}, AT_FDCWD, (char *)call->arg[0]);
+}
+
+/* The name of an abstract socket is the node's too. It is written as in /proc/net/unix. */
+void note_if_abstract(const struct call *bind) {
+    const struct sockaddr_un *address = (void *)bind->arg[1];
+    size_t bytes = (socklen_t)bind->arg[2] - offsetof(struct sockaddr_un, sun_path);
+    if (!address || !bytes || bytes > sizeof address->sun_path || shim_level() < SINCE_JUDGED_MODES_AND_NAMES) return;
+    if (address->sun_family != AF_UNIX || *address->sun_path) return;
+    char name[sizeof address->sun_path + 1] = "";
+    for (size_t i = 0; i < bytes; i++) name[i] = address->sun_path[i] ?: '@';
+    run(&(struct call){0, {(long)name}}, report_binding);
 }
 
 /* Looks at each library in a list, as the program itself would. Towline's own need no look. */

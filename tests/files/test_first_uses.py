@@ -51,6 +51,16 @@ async def test_a_call_does_not_depend_on_whether_the_node_has_its_files(job, tmp
         await plain.kill()
 
 
+@new_kernel
+async def test_the_loader_can_be_given_a_program_that_the_node_lacks(job, as_if_large):
+    maker, user = await job.start(2)
+    await maker.shell("cp /bin/echo listed; cp /bin/echo run")
+    await job.cut()
+    assert "libc.so" in await user.shell("ldd ./listed")
+    assert "hello" in await user.shell("/lib64/ld-linux-x86-64.so.2 --library-path /nowhere ./run hello")
+    await job.cut()
+
+
 def test_the_library_marks_every_call_that_the_filter_would_stop(tmp_path):
     """Or its own call would wait for the proxy, perhaps under a lock that the proxy needs."""
     source = '#include "image/syscall.h"\n#include <stdio.h>\n'

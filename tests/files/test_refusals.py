@@ -25,6 +25,9 @@ from towline.protocol.orders import Exited
         "os.write(os.open(outside + '/old', os.O_WRONLY | os.O_APPEND), b'x')",
         "os.truncate(outside + '/old', 0)",
         "os.unlink(outside + '/old')",
+        "os.chmod(outside + '/old', 0o751)",
+        "os.chmod(outside, 0o751)",
+        "os.utime(outside + '/old', (1, 1))",
         "os.rename(outside + '/old', outside + '/new')",
         "os.mkdir(outside + '/new')",
         "os.symlink(outside + '/new', 'link'), open('link', 'w')",
@@ -44,12 +47,22 @@ async def test_a_change_outside_is_refused_unless_its_directory_was_named(job, t
     await a(f"({change}) and None", outside=str(outside))
 
 
+async def test_a_file_cannot_be_moved_from_outside_into_a_named_directory(job, tmp_path):
+    for name in ("archive", "named"):
+        (tmp_path / name).mkdir()
+    (old := tmp_path / "archive/restart").touch()
+    (a,) = await job.start(1, env={"TOWLINE_WRITABLE": f"{tmp_path}/named"})
+    await a.attempt("os.rename(old, new)", old=str(old), new=f"{tmp_path}/named/restart")
+    assert old.exists() and str(old) in job.failures.pop()
+
+
 async def test_harmless_use_of_the_outside_fails_nothing(job, tmp_path):
     (outside := tmp_path / "outside").mkdir()
     (outside / "data").write_text("read")
     (a,) = await job.start(1)
     assert await a("os.read(os.open(path, os.O_RDWR | os.O_CREAT), 9)", path=f"{outside}/data") == b"read"
     assert await a.shell(f"echo > /dev/null; mkdir -p {outside}; rm -f {outside}/absent; cp {outside}/data .") == ""
+    assert await a.shell(f"chmod u+r {outside} {outside}/data; touch /dev/null") == ""
     assert (await a.attempt("os.mkdir(path)", path=f"{outside}/__pycache__")).errno == errno.EROFS
 
 

@@ -82,3 +82,15 @@ async def test_a_job_of_an_earlier_release_fails_only_if_it_does_not_make_the_fi
     await b.shell(f"echo own > {name}")
     await job.cut()
     assert not job.failures
+
+
+async def test_one_abstract_socket_on_two_nodes_fails_the_job(job):
+    bind, name = "__import__('socket').socket(1).bind(name)", f"\0lock/{secrets.token_hex(8)}"
+    ranks = await job.start(2)
+    for rank, each in enumerate(ranks):
+        for own in (f"{name}\0{rank}", f"{name}\0{rank}", ""):
+            await each(bind, name=own)
+    await ranks[0](bind, name=name)
+    assert not job.failures
+    await ranks[1].attempt(bind, name=name)
+    assert f"abstract socket @{name[1:]}," in first_failure(job)

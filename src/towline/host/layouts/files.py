@@ -292,6 +292,7 @@ class Kind(enum.IntEnum):
     UNUSED_FAILING = 26
     WRITE_PROGRAM = 27
     LAY_OUT = 28
+    BIND_ABSTRACT = 29
 
 
 class MountsHeader(ctypes.Structure):

@@ -70,6 +70,7 @@ class SharedMemory:
         self._elsewhere = context.run_dir / _ELSEWHERE
         self._makers: dict[bytes, _Maker] = {}  # of the latest names. The notes of `NodeObjects` have all
         self.abandoned: set[bytes] = set()  # each cut saves them
+        self._bound: set[bytes] = set()  # the abstract sockets of this node's processes. Each starts with @
         self._questions = itertools.count()
         self._answers: dict[int, dict[bytes, int]] = {}  # for each open question: paths and sizes
         self._listing = asyncio.Lock()
@@ -147,6 +148,16 @@ class SharedMemory:
             self._objects.note_made(rank, path)  # a cut drops the note of a file that is not there yet
         return is_own
 
+    async def on_bound(self, name: bytes) -> None:
+        """A process is about to bind an abstract socket. Each node's kernel would let one do so."""
+        if name not in self._bound:
+            self._bound.add(name)
+            if await self._ask_others(name):
+                self._fail(
+                    f"ranks on two nodes bind the abstract socket {readable(name.rstrip(b'@'))}, so neither would find"
+                    " it taken. Lock a file in the working directory instead, or put the rank in the socket's name."
+                )
+
     async def on_listed(self) -> None:
         """Brings the stand-ins up to date, before a process reads the names in /dev/shm."""
         async with self._listing:
@@ -180,6 +191,9 @@ class SharedMemory:
         if isinstance(change, FoundInMemory):
             if change.asker == self._exchange.node and change.question in self._answers:
                 self._answers[change.question] |= change.sizes_bytes
+            return
+        if change.path in self._bound:
+            self._exchange.flush(FoundInMemory(0, origin, change.question, {change.path: 0}))
             return
         paths = self._taken_here() if change.path == SHARED_MEMORY_DIR else [change.path]
         if sizes_bytes := {path: self._size_bytes(path) for path in paths if self.owner_here(path) is not None}:

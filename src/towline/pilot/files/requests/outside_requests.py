@@ -42,6 +42,7 @@ class OutsideRequests:
             Kind.IDENTIFY: lambda request: identities.identify(_path_of(request)),
             Kind.NAMED_IN_MEMORY: self._named_in_memory,
             Kind.REMOVE_ELSEWHERE: self._remove_stand_in,
+            Kind.BIND_ABSTRACT: self._bind_abstract,
             Kind.KILLED: self._killed,
         }
 
@@ -56,6 +57,10 @@ class OutsideRequests:
             await self._memory.on_named(path, _rank_of(request))
         return int(self._header.epoch)
 
+    async def _bind_abstract(self, request: Request) -> int:
+        await self._memory.on_bound(request.real_path)
+        return int(self._header.epoch)
+
     async def _remove_stand_in(self, _: Request) -> int:
         """Only a process of an earlier release asks. The file stays its maker's, as on a cluster."""
         return int(self._header.epoch)
@@ -66,18 +71,18 @@ class OutsideRequests:
         is_name, certain = request.detail == OUTSIDE_NAME, request.detail != OUTSIDE_PERHAPS
         path = _path_of(request)
         file_table, root = self._replica.file_table, bytes(self._replica.root) + b"/"
-        if path.startswith(root) and not is_name:
+        rank, is_file = _rank_of(request), request.end != RANK_GIVEN_NO_FILE
+        if path.startswith(root) and is_file and not is_name:
             async with file_table.names:  # a process may have been creating the file just now
                 status = os.stat(path) if os.path.exists(path) else None
                 if status and self._replica.id_of(status) is None:
                     raise Unseen(path.removeprefix(root), "created")
             return ASK_AGAIN
-        rank, is_file = _rank_of(request), request.end != RANK_GIVEN_NO_FILE
         if error := await self._outside.judge(path, certain=certain, rank=rank, is_file=is_file):
             return -error
         if is_name:
             self._identities.note_changed(path)
-        elif not self._memory.may_be_owned(path):
+        elif is_file and not self._memory.may_be_owned(path):
             await self._remember(path, WRITABLE)
         return int(self._header.epoch)
 
