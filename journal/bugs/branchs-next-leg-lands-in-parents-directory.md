@@ -1,17 +1,13 @@
 # A leg that has queued its successor is branched, and the members' next legs write their results into the parent's directory
 
-**Open.** `tests/known_issues/cases/branchs-next-leg-lands-in-parents-directory/` shows it.
+Found by a model testing chains with delivery, branches and reruns.
 
-Kind: wrong answer
-Rank: 1
-Area: Chains
-Promise: E5, BS15, W12
-Trigger: A script goes through the stand-in for `sbatch`, and calls `sbatch` for its next leg at its start. The user branches it with perturbed forcing.
-Expected: The parent's directory holds the parent's chain alone, so its series is `control control`.
-Got: `control control perturbed2 perturbed1`, while `sacct` shows just two jobs, both `COMPLETED`. `towline status` of the id that the parent's call printed shows the last member's leg.
-Cause: Each member repeats the calls from before the checkpoint under the parent's alias. `client/workflows/adopting.py` takes `caller_of(job.alias)` for the submitter, so it adopts the members' legs as the parent's. By reading, `descendants` in `client/chains.py`, by which `run` follows and cancels a chain, does the same.
-Repeats: 4 of 4
-Control: Passes if the script calls `sbatch` at its end.
-Avoid: Branch only a job of `towline submit`, and name its legs by their short ids; or call `sbatch` last.
-Made by: no fix
-Found by: a model testing chains with delivery, branches and reruns
+**How it showed.** The parent's series had the members' perturbed rows, and the id that its call had printed meant a member's leg.
+
+**Cause.** A member repeats its parent's earlier calls under their aliases, and clients took the submitter from the alias.
+
+**Fix.** The stand-ins and `run` leave out the legs of branches. In a user's command, such an alias means the parent's job.
+
+**Test.** `tests/end_to_end/test_chains_run_again.py`: `test_the_legs_of_branches_are_not_their_parents`.
+
+**For users.** If you branched a job of `run` or of the stand-ins after it had submitted its next leg, check its directory for the members' results.

@@ -1,17 +1,15 @@
 # A job reads `FAILED` in `sacct`, but its `afternotok` job fails with "it needs job 2 to fail, which completed".
 
-**Open.** `tests/known_issues/cases/rescue-job-skips-job-that-reads-failed/` shows it.
+Found by the tester of chains and connectors.
 
-Kind: broken promise
-Rank: 3
-Area: Chains
-Promise: workflows.md: a job reads `FAILED` if "It wrote a file that another job or program also wrote meanwhile", and `sbatch` takes every directive.
-Trigger: A model and a rescue job with `afternotok` go through the stand-in. The model exits 0, but the user has also written its result file.
-Expected: The rescue job runs, since the model reads `FAILED`. Or it does not run, as under Slurm, and its reason says that the model reads `FAILED` only for its files, and not that it completed.
-Got: It never runs, and the two lines of `sacct` contradict each other.
-Cause: client/workflows/queue.py:190 decides that failure in the ledger alone, and line 201 makes up for that only for `afterok`. The code was read, and the effect was seen.
-Repeats: 2 of 2
-Control: If the model exits with 1, the rescue job runs.
-Known: no
-Fix: Let the coordinator know of such a failure before it decides the followers, or state the limit and give a reason that agrees with `sacct`.
-Found by: the tester of chains and connectors
+**How it showed.** A model exited 0, but read `FAILED` since the user had also written its result. Its `afternotok` job never ran, and said
+that the model had completed.
+
+**Cause.** That failure shows only at a poll, long after the coordinator has decided on the followers.
+
+**Fix.** The rescue job's reason now agrees with `sacct`, and says to submit it again, which runs it. It does not start by itself: under
+Slurm it would not have run either, since the model exited 0.
+
+**Other options.** Holding every `afternotok` job until a poll would leave it waiting for ever where nobody polls. It was not built.
+
+**Test.** `tests/end_to_end/test_dependencies_of_stand_ins.py`.

@@ -9,10 +9,14 @@ from tests.client.test_fetching_again import killed_at
 from towline.batch.request import Request
 from towline.client.fetching.destination import Fetch, Part, write_job
 from towline.client.fetching.following import Chain
-from towline.client.fetching.receipts import received_by, received_throughout, write_receipts
+from towline.client.fetching.receipts import left_by_checkpoints, received_by, received_throughout, write_receipts
 from towline.client.needs import Needs
 from towline.protocol.jobs import JobSpec, JobStatus, Program, Stored
 from towline.protocol.queue_job import QueueJob, Received
+from towline.store.tree import read_tree
+from towline.store.tree_follow import Merge
+from towline.store.tree_history import Run, Tracked
+from towline.store.tree_in import TreeUploader
 from towline.store.tree_patterns import Patterns
 
 
@@ -173,6 +177,24 @@ async def test_a_branch_does_not_append_its_parents_lines_again(top, parents_row
     await fetch(parent)
     await fetch(branch, status=status_of(branch, branched_from="1"), on_conflict="append")
     assert files_in(top / "run") == {"log": "head spinup forecast"} | set_aside
+
+
+@pytest.mark.parametrize("fetches_output", [False, True])
+async def test_a_follower_lacks_what_only_a_fetched_checkpoint_had(top, fetches_output):
+    during = "mkdir tmp; echo 1 | tee part tmp/a edited; ln -s part link; mv namelist kept; echo trial > namelist"
+    job = await played(top, "echo dt > namelist", during, "mv part whole; mv kept namelist; rm -r tmp edited link")
+    output = job.versions.pop()
+    await fetch(job, status=status_of(job, "running"))
+    shell(job.directory, "echo mine | tee edited own")
+    job.versions.append(output)
+    if fetches_output:
+        await fetch(job)
+    tree = await read_tree(job.store, await TreeUploader(job.store).put_directory(job.directory))
+    tree.from_checkpoints = left_by_checkpoints([bytes(job.directory)], "")
+    own, run = Tracked(tree, 2**62, [received(job)]), Run(1, 1, 2**61)
+    assert not list(Merge(own, Tracked.after(run, job.inputs, output), run).run())
+    sizes = {each.path: getattr(each, "size_bytes", None) for each in own.to_inputs().inside}
+    assert sizes == {b"edited": 5, b"own": 5, b"namelist": 3, b"whole": 2}
 
 
 async def test_an_older_cache_takes_no_mark_away(top):

@@ -9,6 +9,7 @@ import pytest
 from tests.coordinator.test_branches import OWNER, request_for
 from tests.simulation.users import Wish
 from tests.support.scene import Scene
+from towline.coordinator.state.core import Coordinator
 from towline.coordinator.state.delivery_pace import DeliveryPace
 from towline.protocol import api, waits
 from towline.protocol.base import Refusal
@@ -142,3 +143,22 @@ def test_a_job_completes_while_its_destination_cannot_be_cleared_up_and_that_is_
     scene.elect(force=True), scene.wait(100)
     assert (scene.rounds[-1].closes, scene.rounds[-1].seals, len(scene.rounds)) == (True, 0, count)
     assert (scene.status(job).reason, scene.status(job).snapshot) == (shown.reason, shown.snapshot)
+
+
+def test_a_delivery_gives_way_to_later_jobs_once_they_may_have_started(scene):
+    scene.problem = "it is full"
+    scene.until_checkpoints(job := scene.submit(steps=500), 1)
+    assert scene.next_round(job).later_jobs == 0
+    scene.users[0].cancel(job), scene.until_shown(job, "cancelled")
+    assert scene.next_round(job).later_jobs == int(job) + 1
+
+
+def test_a_job_that_a_script_submits_is_not_taken_for_its_like_in_another_deployment(scene):
+    scene.until_shown(caller := scene.submit(steps=3), "completed")
+    owners = set()
+    for later_s in (1, 2):
+        unix_s = scene.find_leader(None).state.context.unix_s + later_s
+        state = Coordinator(scene.deployment, 9, scene.control.records, 0.0, unix_s)
+        [leg] = state._submissions.add_for(state.tables.jobs[caller], 0, [state.tables.specs[caller]])
+        owners.add(state.deliveries.owner(state.tables.jobs[leg]))
+    assert len(owners) == 2

@@ -51,6 +51,12 @@ def test_a_script_submits_members_and_their_analysis(me):  # noqa: F811
     assert me("logs", analysis).stdout == "sum 1 2 a b\n"
 
 
+def test_a_call_may_have_as_many_arguments_as_a_job(me):  # noqa: F811
+    write(me, "#!/bin/sh\n#SBATCH -n 1\n[ $# != 0 ] || sbatch $0 '' $(seq -f %030g 5000)\necho $# ${5001} >>counts")
+    me("run", "job.slurm")
+    assert (me.cwd / "counts").read_text() == f"0\n5001 {5000:030}\n"
+
+
 def test_after_a_failure_only_a_job_that_asked_for_success_fails(me):  # noqa: F811
     write(
         me,
@@ -75,6 +81,7 @@ def test_after_a_failure_only_a_job_that_asked_for_success_fails(me):  # noqa: F
         ("sbatch --wait --wrap true", "would wait for ever"),
         ("sbatch --gpus 1 $0", "--gpus, which asks for GPUs"),
         ("id=$(sbatch --parsable --wrap true); while squeue -j $id; do true; done", "keeps asking"),
+        ("sbatch $0 $(seq -f %030g 10000)", " ...`, but a job's arguments and environment exceed"),
         ("scancel 987654", "only itself"),
         ("scontrol update JobId=1 TimeLimit=5", "can only show"),
     ],

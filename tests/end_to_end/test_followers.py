@@ -79,7 +79,10 @@ def test_writes_through_links_and_in_written_folders_arrive_at_their_own_paths(m
     write(me, f"{HEAD} -d afterok:{first}\ncat restart {scratch}/day; readlink member/restart")
     assert me("logs", *completed(me, "--writes", scratch, "job.slurm")).stdout == "30\n31\n../restart\n"
     assert f"with --writes {scratch}" in me("wait", *me("submit", "job.slurm").stdout.split(), status=1).stderr
-    write(me, f"{HEAD} -d afterok:{first}\necho {scratch}/other")
+    me.env["OUT"] = str(scratch)
+    write(me, f'{HEAD} -d afterok:{first}\ncat "$OUT"/day')
+    assert f"with --writes {scratch}" in me("wait", *me("submit", "job.slurm").stdout.split(), status=1).stderr
+    write(me, f'{HEAD} -d afterok:{first}\necho {scratch}/other "$OUT"/other')
     completed(me, "job.slurm")
 
 

@@ -248,3 +248,15 @@ async def test_every_root_of_every_job_reads_as_it_first_did(site, seed):
             jobs.append(Try(id, job.owner, job.folder, [draw.choice([job.given, *job.roots])], job.given))
         for file, data in (each for job in jobs for root in job.roots for each in root.values()):
             assert await read(site, file) == data
+
+
+@pytest.mark.parametrize(("later_jobs", "user", "due"), [(2, "ann", "c"), (3, "ann", "abc"), (2, "bob", "abc")])
+async def test_a_late_delivery_brings_nothing_that_a_later_job_has_delivered(site, later_jobs, user, due):
+    files = [await site.file(f"{name}.nc", b"January") for name in "abc"]
+    newer = [await site.file("a.nc", b"January February"), files[1]]
+    await site.deliver(newer, owner="two", job="2", user=user, closes=True)
+    for name in site.arrived():
+        (site.there / name).unlink()
+    result, _ = await site.deliver(files, later_jobs=later_jobs)
+    assert sorted(site.arrived()) == [f"{name}.nc" for name in due]
+    assert ("a.nc at a: Job 2 has delivered a later version" in (result.problem or "")) == (due == "c")

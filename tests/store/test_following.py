@@ -255,3 +255,11 @@ def test_only_a_merge_that_needs_a_forgotten_removal_is_refused(queue, short_mem
         queue.submit(after=[last])
     queue.directory["r0-1"].mtime_ns = next(clock)
     assert queue.submit(after=[last]).read(TABLE) == ["first", *map(str, range(8))]
+
+
+@pytest.mark.parametrize("kind", ["after", "beside"])
+def test_a_reruns_lines_take_the_place_of_the_first_trys_among_those_of_others(queue, kind):
+    first = queue.submit(("append", TABLE, "NaN"))
+    leg = queue.submit(("append", TABLE, "leg"), after=[first])
+    again = queue.submit(("append", TABLE, "good"), earlier_tries=[first.run.job])
+    assert queue.submit(submitter=leg, **{kind: [again]}).read(TABLE) == ["first", "leg", "good"]

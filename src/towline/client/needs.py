@@ -60,6 +60,13 @@ class Needs:
     def has_dependency(self) -> bool:
         return self.is_singleton or bool(self._follows)
 
+    def drop_met(self, is_met: Callable[[str, Ending], bool]) -> bool:
+        """Leaves out those of the script's dependencies, so that their jobs are not looked up. Returns whether any."""
+        before, self._follows = self._follows, {w: end for w, end in self._follows.items() if not is_met(w, end)}
+        self._followed_words = [parse_id(word).job for word in self._follows]
+        self.words = [*self._plain_words, *self._followed_words]
+        return self._follows != before
+
     def groups(self, spec: JobSpec) -> list[str]:
         """The names and the array ids of the jobs that the script's dependencies may mean."""
         return [*self._followed_words, *[spec.name] * self.is_singleton]

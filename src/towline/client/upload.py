@@ -15,6 +15,7 @@ import msgspec
 from towline.client.datasets import Dataset, store_files, survey_dataset
 from towline.client.fetching.receipts import (
     deployment_of,
+    left_by_checkpoints,
     received_by,
     received_throughout,
     write_receipts,
@@ -90,6 +91,9 @@ class Submission:
         if not session.network.home.deployment.is_one_machine:
             asked_for = {path for member in members for path in member.asked_for}
             await asyncio.to_thread(_refuse_keys, scans.values(), asked_for)
+        for scan in map(scans.__getitem__, {_sent_by(each) for each in members if each.spec.queue and each.spec.needs}):
+            tops, deployment = [scan.paths.directory, *scan.paths.written], deployment_of(session.network.home)
+            scan.from_checkpoints = await asyncio.to_thread(left_by_checkpoints, tops, deployment)
         return scans, bool(known)
 
     async def send(self, progress: Progress | None) -> list[JobId]:

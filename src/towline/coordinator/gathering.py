@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import functools
 import os
+import re
 from collections import OrderedDict
 from dataclasses import dataclass, field
 from weakref import WeakValueDictionary
@@ -21,6 +22,7 @@ from towline.host.tasks import Tasks, together
 from towline.net.network import Network
 from towline.protocol.base import Digest, Refusal
 from towline.protocol.jobs import Stored
+from towline.protocol.settings import SETTINGS_FILE, decode_settings
 from towline.protocol.snapshot import Snapshot
 from towline.protocol.store import Hold
 from towline.store.api import Reader, StoreError
@@ -36,6 +38,8 @@ _JOBS_AT_ONCE = 8
 _OUTPUTS_AHEAD = 16
 _MOST_ENTRIES_AHEAD = 400_000  # about 200 MB. The oldest go first, since their jobs may never be gathered
 _ENTRIES_PER_OUTPUT = 10  # what one takes besides its entries
+_VARIABLE = re.compile(rb'\$(?:(\w+)|\{(\w+)\})"?')  # with the quote that may part it from the rest of a path
+_MOST_PATH_BYTES = 1024
 _OUTPUTS_KEPT = 4  # the members of an ensemble all take from the same one
 
 
@@ -80,7 +84,11 @@ async def _read_followed(store: StoreClient, job: Followed, top: bytes) -> Track
     if top and not inputs.paths:  # the first release did not record them
         directory = os.path.normpath(os.path.join(top, os.fsencode(job.directory)))
         inputs.paths = (result or inputs).paths = SubmitterPaths(directory, directory)
-    return await asyncio.to_thread(Tracked.after, job.run, inputs, result, first)
+    tracked = await asyncio.to_thread(Tracked.after, job.run, inputs, result, first)
+    if (point := job.branch_point) and point.sites:
+        checkpoint = await _files_of(store.reader(point.sites), point.root)
+        await asyncio.to_thread(tracked.note_branch_point, job.run.job, checkpoint)
+    return tracked
 
 
 async def _follow(store: StoreClient, order: GatherInputs, content: StoredContent) -> Tree:
@@ -110,16 +118,21 @@ async def _follow(store: StoreClient, order: GatherInputs, content: StoredConten
 
 
 async def _text_of(store: StoreClient, order: GatherInputs) -> bytes:
-    """The job's script, its arguments, and the variables that were set for it."""
+    """The job's script, its arguments, and the variables that were set for it or that the script names."""
     if not ((spec := order.spec) and spec.queue):
         return b""
     texts = [spec.queue.script, *map(os.fsencode, (*spec.programs[0].argv, *spec.env.values()))]
-    if spec.queue.copy and order.bundle:
-        reader, name = store.reader(order.bundle.sites), os.fsencode(spec.queue.copy.file)
+    env = {}
+    if order.bundle:
+        reader, name = store.reader(order.bundle.sites), spec.queue.copy and os.fsencode(spec.queue.copy.file)
         for entry in (await read_tree(reader, order.bundle.root)).entries:
             if entry.path == name and isinstance(entry, File):
                 texts.append(await StoredContent([reader]).read(entry, 0, entry.size_bytes))
-    return b"\0".join(texts)
+            elif entry.path == SETTINGS_FILE.encode() and isinstance(entry, File):
+                env = decode_settings(await StoredContent([reader]).read(entry, 0, entry.size_bytes)).env
+    env |= {os.fsencode(name): os.fsencode(value) for name, value in spec.env.items()}
+    paths = {name: value for name, value in env.items() if value.startswith(b"/") and len(value) < _MOST_PATH_BYTES}
+    return _VARIABLE.sub(lambda found: paths.get(found[1] or found[2], found[0]), b"\0".join(texts))
 
 
 def _is_member_apart(taken: dict[tuple[int, str], Source], source: Source, job: int) -> bool:

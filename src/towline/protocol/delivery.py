@@ -105,6 +105,7 @@ class Round(Record):
     given: Literal["", "listed", "all"] = ""  # which inputs came from other jobs: none, those in `Tree.given`, or all
     has_other_users: bool = False  # the deployment has
     follows_unlisted: bool = False  # its chain began under a release that deleted the ledgers of completed jobs
+    later_jobs: int = 0  # once its end has been shown: the first id of a job that may have gone on from its files
     closes: bool = False  # all has been delivered for good, so the server only clears up
 
 

@@ -94,6 +94,7 @@ class QueueJob(Record, omit_defaults=True):
     # The coordinator sets this once the job's inputs hold those changes, which earlier releases did not. It has the
     # side jobs that had yet to end then, as in `spans_of`. See `coordinator/state/followed.py`.
     beside: list[tuple[int, int]] | None = None
+    failed_beside: list[tuple[int, int]] = []  # likewise, those that had not completed, and may yet be rerun
     # The rest is set if another job has submitted this one, with `sbatch` or `qsub`.
     submitter: JobId = ""  # it is among `follows`, and this job starts from its final directory
     alias: str = ""  # the id that the call printed, before the job existed

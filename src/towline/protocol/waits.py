@@ -222,6 +222,10 @@ class EventAwaitsCheckpoint(Cause, frozen=True):
         return f"{self.what} waits for a checkpoint" + ("" if self.is_imaged else ", which comes between two steps")
 
 
+class Submitting(Cause, frozen=True):
+    words = "the jobs that its script has submitted are being made"
+
+
 class Delivering(Cause, frozen=True):
     words = "its last files are being delivered"
 
@@ -256,6 +260,7 @@ Wait = (
     | AwaitsHandler
     | AwaitsCatchUp
     | EventAwaitsCheckpoint
+    | Submitting
     | Delivering
     | NotDelivered
     | Withheld

@@ -110,6 +110,7 @@ class Write(msgspec.Struct, array_like=True):
     end: int = -1
     mode: int = -1  # if an append has changed it. A change of only the mode or the time is an append of no bytes
     is_removal: bool = False
+    inherited: tuple[int, int] | None = None  # a branch's append begins with this range of what its parent appended
 
     @property
     def is_append(self) -> bool:
@@ -161,6 +162,8 @@ class Tree(msgspec.Struct):
     # In a job's output only, in Unix nanoseconds:
     looks: dict[bytes, int] = {}  # when it last looked in vain for each path, or WAS_PUT. See `looks.py`
     reads: dict[int, int] = {}  # when a batch script's job first read each input, by its index in the inputs
+    # In submitted inputs only: the absolute paths that are as the fetch of a checkpoint left them, each with its job.
+    from_checkpoints: dict[bytes, int] = {}
 
     @property
     def inside(self) -> list[Entry]:

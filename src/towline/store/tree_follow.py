@@ -111,6 +111,7 @@ class Merge:
             except Refusal:
                 if self._is_named:
                     raise
+        self._undo_checkpoints()
         self._link_again()
         if len(own.files.entries) > MAX_ENTRIES:
             raise Refusal(f"with the output of job {self._giver.job}, it would have more than {MAX_ENTRIES:,} files")
@@ -130,6 +131,8 @@ class Merge:
         if not (mine or own.files.travels(path)):  # it is only passed on
             return self._put(path, there, theirs)
         tries = {job for write in news for job in self._other.lineage.tries.get(write.job, ()) if had.has(job)}
+        if tries and news[0].is_append and self._drop_lines_of(tries, path, theirs):
+            mine, here, tries = own.history[path], own.at(path), set()
         users = (mine.base if mine.writes[0].is_append else None) if mine else here
         if keeps_mode := self._has_users_mode(users, theirs, news) and not tries:
             news = [replace(write, mode=-1) for write in news]
@@ -150,6 +153,20 @@ class Merge:
         if isinstance(there, File) and (mode := mode_after(rivals, there.mode)) != there.mode:
             there = replace(there, mode=mode)
         self._put(path, there, theirs)
+
+    def _drop_lines_of(self, tries: set[int], path: bytes, theirs: History) -> bool:
+        """Makes way for a rerun's lines in a file that other jobs have added to. Returns whether it has."""
+        mine, here = self._own.history.get(path), self._own.at(path)
+        dropped = [write for write in mine.writes if write.job in tries] if mine else []
+        if not (mine and isinstance(here, File) and dropped and dropped[0].is_append):
+            return False
+        if not self._rivals(path, theirs, tries):
+            return False
+        at, size_bytes = mine.writes.index(dropped[0]), dropped[0].start
+        start = replace(here, size_bytes=size_bytes, extents=extents_within(here, 0, size_bytes))
+        file, moved = _with_lines(start, here, [write for write in mine.writes[at:] if write.job not in tries])
+        self._put(path, file, replace(mine, writes=[*mine.writes[:at], *moved]))
+        return True
 
     def _has_users_mode(self, users: Named | None, theirs: History, news: list[Write]) -> bool:
         """A change of mode has no date. The user's gives way only to a job's that is certainly later."""
@@ -249,7 +266,16 @@ class Merge:
             due = yield from self._due_after_user(path, users, there, theirs, news)
             if not due:
                 return
-        self._grow(path, here, there, theirs, due)
+        self._grow(path, here, there, theirs, [self._less_inherited(write, mine) for write in due])
+
+    def _less_inherited(self, write: Write, mine: History | None) -> Write:
+        """The branches of one job all begin with its lines, which only the first brings."""
+        if not (write.inherited and mine):
+            return write
+        (start, end), parent = write.inherited, self._other.lineage.tries.get(write.job, [])[-1:]
+        siblings = (each for each in mine.writes if self._own.lineage.tries.get(each.job, [])[-1:] == parent)
+        held = min(end, max([start, *(each.inherited[1] for each in siblings if each.inherited)]))
+        return replace(write, start=min(write.end, write.start + held - start), inherited=(held, end))
 
     def _due_after_user(
         self, path: bytes, users: File, there: File, theirs: History, news: list[Write]
@@ -284,17 +310,10 @@ class Merge:
         if here is None and news[0].start > 0 and all(write.start == write.end for write in news):
             return
         start = here or replace(there, size_bytes=0, extents=[])
-        size_bytes, extents, moved = start.size_bytes, list(start.extents), []
-        for write in news:
-            shift = size_bytes - write.start
-            extents += (replace(e, offset=e.offset + shift) for e in extents_within(there, write.start, write.end))
-            moved.append(replace(write, start=size_bytes, end=(size_bytes := write.end + shift)))
+        grown, moved = _with_lines(start, there, news)
         mine = self._own.history.get(path)
         if not mine and look_of(here) == look_of(theirs.base) and moved == theirs.writes:
             grown = there
-        else:
-            mtime_ns = max(start.mtime_ns, there.mtime_ns)
-            grown = File(there.path, mode_after(news, start.mode), mtime_ns, size_bytes, extents)
         _, grown = self._grown.setdefault((id(here), id(there)), (here, grown))
         history = mine or History(here, [], news[0].job, self._own.lineage.submitted_ns)
         is_log = history.is_log or theirs.is_log
@@ -356,6 +375,19 @@ class Merge:
                 for name in (name for name in names if entries.get(name) is old):
                     self._put(name, new, self._own.history[written])
 
+    def _undo_checkpoints(self) -> None:
+        """A change that a job has taken back is in no history, but the user may have fetched it with a checkpoint."""
+        own, other = self._own, self._other
+        for path, job in sorted(own.from_checkpoints.items() if not own.is_result else (), reverse=True):
+            is_decided = any(path in each for side in (own, other) for each in (side.history, side.filled))
+            if job not in other.had or is_decided or not other.files.travels(path):
+                continue
+            if path in own.files.entries and not own.files.names_in(path):
+                if not (there := other.at(path)):
+                    own.files.remove(path)
+                elif look_of(there) != look_of(own.at(path)):
+                    own.files.put(path, there)
+
     def _remove_forgotten(self) -> None:
         """Deals with the files that may be left from a job whose successor's removal the other has forgotten."""
         own, other, shapes = self._own, self._other, self._other.lineage.forgotten_shapes
@@ -408,6 +440,17 @@ def refuse_if_named(text: bytes, top: bytes, own: Tracked) -> None:
                     f"{_name_of(own.history[path].writes[-1])} has changed {shown(path)}, which this job would find as"
                     f" it was before. Submit it with --writes {shown(top)}"
                 )
+
+
+def _with_lines(start: File, source: File, appends: Sequence[Write]) -> tuple[File, list[Write]]:
+    """Adds those ranges of `source`. Also returns the appends at their new places."""
+    size_bytes, extents, moved = start.size_bytes, list(start.extents), []
+    for write in appends:
+        shift = size_bytes - write.start
+        extents += (replace(e, offset=e.offset + shift) for e in extents_within(source, write.start, write.end))
+        moved.append(replace(write, start=size_bytes, end=(size_bytes := write.end + shift)))
+    mtime_ns = max(start.mtime_ns, source.mtime_ns)
+    return File(source.path, mode_after(appends, start.mode), mtime_ns, size_bytes, extents), moved
 
 
 def _lacked(writes: Sequence[Write], had: _Had) -> list[Write]:

@@ -63,6 +63,7 @@ class Tracked:
         self.elsewhere = {entry.path: entry for entry in inputs.elsewhere}
         filled = set(inputs.supplied).difference(inputs.given)
         self.filled = {path for at, path in enumerate(self.files.entries) if at in filled}  # from templates
+        self.from_checkpoints = inputs.from_checkpoints
         self.is_result = False  # of a job, which has therefore read those templates
         self.copied_bytes: dict[bytes, int] = {}  # up to where a merge has taken the user's file for a copy of a job's
 
@@ -99,6 +100,15 @@ class Tracked:
             if (path := self.files.resolve(os.path.join(self.files.directory, log))) in self.history:
                 self.history[path] = replace(self.history[path], is_log=True)
         return self
+
+    def note_branch_point(self, job: int, checkpoint: Tree) -> None:
+        """Records how much of each of that job's appends its parent had made."""
+        for path, entry in Namespace(checkpoint).entries.items():
+            if isinstance(entry, File) and (history := self.history.get(path)):
+                *earlier, write = history.writes
+                if write.job == job and 0 <= write.start < entry.size_bytes <= write.end:
+                    write = replace(write, inherited=(0, entry.size_bytes - write.start))
+                    self.history[path] = replace(history, writes=[*earlier, write])
 
     def _credit_given(self, run: Run, inputs: Tree) -> None:
         """What the job got without a history, by `--input-from` or from an earlier release, is passed on too."""

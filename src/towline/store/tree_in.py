@@ -284,7 +284,8 @@ class TreeUploader:
         if changed := {source.version for source in scan.sources if source.has_changed}:
             await self._put_again(scan, [source for source in scan.sources if source.version in changed])
         supplied = [index for index, entry in enumerate(scan.entries) if entry.path in filled] if filled else []
-        return await put_tree(self._writer, Tree(scan.entries, scanned.paths, supplied))
+        tree = Tree(scan.entries, scanned.paths, supplied, from_checkpoints=scanned.from_checkpoints)
+        return await put_tree(self._writer, tree)
 
     async def put_files(
         self, files: Mapping[str, Path | bytes], progress: Progress | None = None, modes: Mapping[str, int] = {}

@@ -5,7 +5,7 @@ import re
 import stat
 from collections import Counter
 from collections.abc import Collection, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
@@ -31,6 +31,7 @@ class Scanned:
     paths: SubmitterPaths
     inside: dict[bytes, Found]  # by real path, parents first
     outside: dict[bytes, Found]  # in no order: the targets, all that they hold, and the links on the way
+    from_checkpoints: dict[bytes, int] = field(default_factory=dict)  # as in `Tree`
 
 
 @dataclass

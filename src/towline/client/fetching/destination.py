@@ -67,6 +67,7 @@ class Fetch:
     own_jobs: set[str] = field(default_factory=set)  # those that the person who fetches has submitted
     rerun_of: dict[str, Sequence[JobId]] = field(default_factory=dict)  # by job: those whose results it replaces
     identities: dict[JobId, str] = field(default_factory=dict)  # as in `Descent`. Empty for a job that is gone
+    submitters: dict[JobId, JobId] = field(default_factory=dict)  # of those of them that a script has submitted
     deployment: str = ""  # as in the jobs' receipts
     datasets: Sequence[str] = ()  # the directories of the sites' copies
     results: set[bytes] = field(default_factory=set)  # the real paths of the directories that the fetch fills
@@ -95,6 +96,7 @@ class Part:
     postponed: Mapping[bytes, Patterns] = field(default_factory=dict)  # likewise, the files that wait for the output
     put: Mapping[bytes, int] = field(default_factory=dict)  # as in `Snapshot`
     status: JobStatus | None = None  # the job's, for the marks in the directory's receipts
+    earlier_legs: Sequence[JobId] = ()  # if the job's inputs are of a release that did not list them
 
 
 async def write_job(
@@ -117,7 +119,8 @@ async def write_job(
     root = os.path.realpath(os.fsencode(directory))
     with naming(root):
         os.makedirs(root, exist_ok=True)
-    earlier, parent = frozenset(map(str, inputs.had)), part.status.branched_from if part.status else ""
+    earlier = frozenset([*map(str, inputs.had), *part.earlier_legs])
+    parent = part.status.branched_from if part.status else ""
     descent = Descent(job, fetch.rerun_of.get(job, ()), fetch.deployment, earlier, parent, fetch.identities)
     is_own_place = part.is_written_directory or bool(inputs.paths and inputs.paths.directory == root)
     async with taking_turns(root):

@@ -73,7 +73,9 @@ class Descent:
     def includes(self, written: Written) -> bool:
         id = written.job.partition(" ")[0]
         is_that_job = (self.identities.get(id) or written.job).split()[:2] == written.job.split()[:2]
-        is_earlier = id in self.earlier and written.deployment == self.deployment and is_that_job
+        # Earlier releases recorded no deployment, but the time of a job's submission tells it from any other.
+        is_here = written.deployment == self.deployment or (not written.deployment and bool(self.identities.get(id)))
+        is_earlier = id in self.earlier and is_here and is_that_job
         return is_earlier or written.job == self.job or self.repeats(written.job)
 
 

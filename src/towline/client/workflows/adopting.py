@@ -1,5 +1,6 @@
 """Enters the jobs in the ledger that its jobs have submitted, so that every command chooses among the whole chain."""
 
+from towline.client.chains import is_leg
 from towline.client.client import Client
 from towline.client.workflows.ledger import Cursor, Entry, Ledger
 from towline.client.workflows.restored import reopen
@@ -22,7 +23,7 @@ def adopt_submitted(client: Client, ledger: Ledger) -> list[Entry]:
     callers = {job.id: job for job in client.jobs(caller_ids, missing_ok=True)} if caller_ids else {}
     adopted = reopen(client, ledger, [*callers.values(), *jobs])
     with ledger.moving_cursor():
-        for job in (job for job in jobs if job.alias):
+        for job in filter(is_leg, jobs):
             known, caller = ledger.get(job.id), ledger.get(caller_of(job.alias))
             if caller and caller.id in callers and not caller.is_of(callers[caller.id]):
                 continue

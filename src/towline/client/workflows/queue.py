@@ -22,8 +22,10 @@ from towline.client.workflows.restored import has_lost_end, reopen
 from towline.client.workflows.submitting import Submitted, read_call
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.jobs import ENDED, JobStatus
+from towline.protocol.queue_ids import QueueId, parse_id
 from towline.protocol.queue_job import Ending
 from towline.protocol.software import KNOWN_CACHE
+from towline.protocol.stops import NeededJobEnded
 from towline.store.tree_in import CHANGED
 
 _SET_ASIDE = re.compile(r"(.*)\.yours\d*", re.DOTALL)
@@ -94,9 +96,25 @@ class Queue:
             with self.ledger.holding_still() if holds_still else contextlib.nullcontext():
                 return self._client.submit_members(call.members, on_note=self._note, in_use=call.needs.left_out)
         except Refusal as refusal:
+            if refusal.code == "unknown_job" and self._drop_met_dependencies(call):
+                return self._send(call, holds_still=holds_still)
             if holds_still or refusal.code != CHANGED:
                 raise
             return self._send(call, holds_still=True)
+
+    def _drop_met_dependencies(self, call: Submitted) -> bool:
+        """The ledger still knows the jobs that have been removed from the deployment. Returns whether any was met."""
+        entries = self.ledger.entries(0.0)
+
+        @functools.cache
+        def is_met(word: str, ending: Ending) -> bool:
+            id = parse_id(word)
+            named = [entry for entry in entries if _is_named(entry, id)]
+            is_over = bool(named) and all(self._is_settled(entry.id, "any") for entry in named)
+            return is_over and (any if ending == "notok" else all)(self._is_settled(each.id, ending) for each in named)
+
+        dropped = [member.needs.drop_met(is_met) for member in call.members if member.needs]
+        return any(dropped)
 
     def poll(self, is_wanted: Callable[[Entry], bool], ended_since_at: float | None = None) -> list[Entry]:
         """The wanted jobs as they are now, with those that had ended since that time. This brings files back."""
@@ -233,7 +251,22 @@ class Queue:
             self._note(f"job {entry.id} has ended, but {entry.reason}")
         else:
             entry.exit_status = job.exit_status or 0
-            _end(entry, state, "; ".join(filter(None, (job.reason, problem))))
+            _end(entry, state, "; ".join(filter(None, (self._reason_of(entry, job), problem))))
+
+    def _reason_of(self, entry: Entry, job: JobStatus) -> str | None:
+        """The coordinator decides on a job with `afternotok` before any poll can find fault with the one before."""
+        is_unneeded = isinstance(job.cause, NeededJobEnded) and job.cause.outcome == "completed"
+        for earlier in filter(None, map(self.ledger.get, entry.follows if is_unneeded else ())):
+            if (
+                earlier.state == "FAILED"
+                and earlier.id not in entry.must_complete
+                and any(each.state == "completed" for each in self._statuses([earlier]).values())
+            ):
+                return (
+                    f"job {earlier.id} reads FAILED only for its files, which showed after this job had been found"
+                    " not to be needed. Submit this one again if it is to run"
+                )
+        return job.reason
 
     def _what_it_lacked(self, entry: Entry) -> str:
         """Why a job that has completed did not start from what it would have found under Slurm, if so."""
@@ -268,6 +301,11 @@ class Queue:
             if refusal.code not in ("no_such_file", "lost"):
                 raise
             return b""
+
+
+def _is_named(entry: Entry, id: QueueId) -> bool:
+    task = entry.row["ArrayTaskId"]
+    return id.names(entry.id, entry.row["ArrayJobId"], int(task) if task.isdecimal() else None)
 
 
 def _unended_up_to(entries: Sequence[Entry], is_wanted: Callable[[Entry], bool]) -> list[Entry]:

@@ -66,7 +66,7 @@ class Archiving:
     def _is_at_rest(self, job: Job) -> bool:
         """No leader has anything left to do for it, and it keeps no data but its counted roots."""
         may_report = job.holds_slots or (job.incarnation is not None and not job.incarnation.closed)
-        has_work = job.exit or job.candidates or job.missing or self._lifecycle.has_work_for(job)
+        has_work = job.exit or job.candidates or job.missing or job.counted_calls or self._lifecycle.has_work_for(job)
         return not may_report and not has_work and self._statuses.is_settled(job.id)
 
     def _rows(self, job: Job) -> Rows:

@@ -8,7 +8,7 @@ import msgspec
 from towline.protocol.base import JobId
 from towline.protocol.job_names import name_of
 from towline.protocol.jobs import JobSpec
-from towline.protocol.queue_calls import first_member_behind
+from towline.protocol.queue_calls import caller_of, first_member_behind
 
 _BLOCK = 1024
 
@@ -22,11 +22,13 @@ class Label(msgspec.Struct, array_like=True, gc=False):
     member: int | None
     alias: str
     array_id: JobId
+    branched_from: JobId = ""
 
     @classmethod
     def of(cls, job: JobId, user: str, spec: JobSpec) -> "Label":
         alias, array_id = (spec.queue.alias, spec.queue.array_id) if spec.queue else ("", "")
-        return cls(number_of(job), user, spec.name, spec.member, alias, array_id)
+        parent = spec.branchings[-1].parent if spec.branchings else ""
+        return cls(number_of(job), user, spec.name, spec.member, alias, array_id, parent)
 
 
 def number_of(word: str) -> int:
@@ -92,7 +94,7 @@ class Catalog:
 
     def by_queue_id(self, user: str, word: str) -> list[JobId]:
         """The jobs that a batch script may mean by the word."""
-        numbers = {*self._with(user, "alias", word), *self._with(user, "array_id", word)}
+        numbers = {each for field in ("alias", "repeated_alias", "array_id") for each in self._with(user, field, word)}
         if number_of(word) in self.of_user(user):
             numbers.add(int(word))
         return [str(number) for number in sorted(numbers)]
@@ -130,7 +132,8 @@ class Catalog:
 
 def _keys(label: Label) -> Iterator[tuple[str, str, str]]:
     yield label.user, "name", label.name
-    if label.alias:
-        yield label.user, "alias", label.alias
+    if label.alias:  # to a user, that of a call which branches have repeated means the parent's job
+        is_repeated = label.branched_from and int(caller_of(label.alias)) <= int(label.branched_from)
+        yield label.user, "repeated_alias" if is_repeated else "alias", label.alias
     if label.array_id:
         yield label.user, "array_id", label.array_id

@@ -247,4 +247,4 @@ class CommittedStatuses:
 
 
 def _label(job: JobStatus) -> Label:
-    return Label(int(job.id), job.user, job.name, job.member, job.alias, job.array_id)
+    return Label(int(job.id), job.user, job.name, job.member, job.alias, job.array_id, job.branched_from)

@@ -89,7 +89,7 @@ class Coordinator:
         incarnations = self._lifecycle.incarnations
         self._pilots = Pilots(context, incarnations.pilot_ended, incarnations.missing_pilots, incarnations.sick)
         self._submissions = Submissions(context, replication, self._retention)
-        QueueCalls(context, self._submissions)
+        self._queue_calls = QueueCalls(context, self._submissions)
         self.views = Views(context, agents, replication, self._lifecycle, self._traffic)
         self._lifecycle.inherit()
         self._fencing = Fencing(context, self._lifecycle)
@@ -272,6 +272,7 @@ class Coordinator:
             self._tick()
         self._withheld.fail_overdue()
         self._maintenance.settle()
+        self._queue_calls.take_turn()
         self._unfinished = self._submissions.settle() | self._lifecycle.take_turn()
         self._lifecycle.settle()
         self._unfinished |= self._archiving.take_turn() | self._maintenance.has_verdicts_left
@@ -279,6 +280,7 @@ class Coordinator:
         for plan in self._decide(is_tick=is_tick):
             self._follow(plan)
         self._lifecycle.settle()
+        self._unfinished |= self._queue_calls.has_calls_left
         batch = context.seal()
         batch.instructions = self._withheld.screen(batch.instructions)
         return batch

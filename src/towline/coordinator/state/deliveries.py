@@ -151,12 +151,19 @@ class Deliveries:
         rounds = [Round(target=target, ticket=ticket, roots=roots, inputs=inputs, closes=closes) for target in targets]
         for each in rounds:
             each.seals = record.seals + (record.stage == "shown" and not closes)  # then only its output is known
+            each.later_jobs = self._first_later_job(job) if record.stage == "shown" else 0
             each.has_other_users = tables.meta.is_shared
             each.follows_unlisted = record.follows_unlisted or not record.owner
             each.other_destinations = [(other.site, other.directory) for other in targets if other is not each.target]
             if spec.submitted_inputs and (spec.input_from or spec.queue):
                 each.given = "all" if spec.queue else "listed"
         self._context.instruct(DeliverFiles(ticket, job.id, rounds))
+
+    def _first_later_job(self, job: Job) -> int:
+        """The members of an array are side by side, unless they run in turn."""
+        tables = self._context.tables
+        in_turn = (queue := tables.specs[job.id].queue) and queue.in_turn
+        return int(job.id if in_turn else tables.submissions[job.submission].jobs[-1]) + 1
 
     def _answered(self, name: JobId, ticket: int) -> _Progress | None:
         progress = self._progress.get(name)

@@ -277,8 +277,9 @@ class Dependencies:
     def _release(self, job: Job, inputs: str) -> None:
         context, spec = self._context, self._context.tables.specs[job.id]
         context.before_change(job)
-        queue, beside = spec.queue, spans_of(sorted(self._waiting[job.id].followed.beside))
-        queue = replace(queue, beside=beside) if queue and queue.follows else queue
+        queue, givers = spec.queue, self._waiting[job.id].followed
+        beside, failed = spans_of(sorted(givers.beside)), spans_of(sorted(givers.failed_beside))
+        queue = replace(queue, beside=beside, failed_beside=failed) if queue and queue.follows else queue
         context.tables.specs.put(job.id, replace(spec, inputs=inputs, submitted_inputs=spec.inputs, queue=queue))
         context.garbage_marks += 1
         context.promise(job.id)

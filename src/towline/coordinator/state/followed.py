@@ -5,6 +5,7 @@
 - A job that another has submitted also gets those of its side jobs that have ended. These are the jobs that its
   submitter or an earlier leg has submitted, and that have submitted none, other than the members of its own array.
   Each leg passes the side jobs that have yet to end on to the next, in `QueueJob.beside`, so no chain is ever walked.
+- A side job's newest rerun takes its place. So each leg also passes on those that have failed.
 """
 
 import os
@@ -21,6 +22,7 @@ from towline.coordinator.state.retention import key_of_call, submission_name
 from towline.protocol.base import JobId
 from towline.protocol.jobs import JobSpec, Stored
 from towline.protocol.steps import numbers_in
+from towline.protocol.stops import was_not_needed
 from towline.store.tree_history import Run
 
 
@@ -29,6 +31,7 @@ class Givers:
     ended: dict[JobId, Followed] = field(default_factory=dict)  # in the order of their ends
     awaited: list[JobId] = field(default_factory=list)  # the job does not name them, but cannot start before they end
     beside: list[int] = field(default_factory=list)  # the side jobs that have yet to end
+    failed_beside: list[int] = field(default_factory=list)  # and those that a rerun may yet mend
 
 
 def why_not_followed(context: Context, spec: JobSpec) -> str:
@@ -45,7 +48,9 @@ def why_not_followed(context: Context, spec: JobSpec) -> str:
 
 
 def has_settled(context: Context, job: Job) -> bool:
-    """Whether it has ended, and its last files are no longer being copied or delivered."""
+    """Whether it has ended, and its last files are no longer being copied or delivered, nor its jobs made."""
+    if job.counted_calls:
+        return False
     is_being_copied = job.exit is not None and not job.exit.is_missing
     return bool(job.outcome) and not is_being_copied and not job.awaits_delivery(context.tables.specs[job.id])
 
@@ -57,6 +62,8 @@ def givers_of(context: Context, replication: Replication, job: Job, spec: JobSpe
     ended, todo, seen = [], list(spec.queue.follows), set(spec.queue.follows)
     for other in filter(None, map(tables.jobs.get, todo)):
         theirs = tables.specs[other.id]
+        if spec.queue.submitter and theirs.queue and theirs.queue.submitter and not other.calls_taken:
+            givers.failed_beside += [int(other.id)] * (_has_failed(other) and has_settled(context, other))
         if not has_settled(context, other):
             givers.awaited += [other.id] * (other.id in spec.queue.follows or other.origin == job.origin)
         elif not theirs.waits:
@@ -64,31 +71,55 @@ def givers_of(context: Context, replication: Replication, job: Job, spec: JobSpe
         elif theirs.queue:
             todo += (name for name in theirs.queue.follows if name not in seen)
             seen.update(theirs.queue.follows)
-    for other in _side_jobs(context, job, spec.queue.submitter, seen):
+    for other, is_had in _side_jobs(context, job, spec.queue.submitter, seen):
         if not has_settled(context, other):
             givers.beside.append(int(other.id))
             # Its script is over, so its changes have happened. A copy of them that is stuck stops no chain, though.
             if other.exit and context.unix_s < other.exit.at + context.timing.patience_s:
                 givers.awaited.append(other.id)
-        elif not tables.specs[other.id].waits:
+            continue
+        givers.failed_beside += [int(other.id)] * _has_failed(other)
+        if not (is_had or tables.specs[other.id].waits):
             ended.append(_followed(context, replication, other, spec, is_named=False))
     ended.sort(key=lambda each: (each.run.ended_ns, each.run.job))
     givers.ended = {str(each.run.job): each for each in ended}
     return givers
 
 
-def _side_jobs(context: Context, job: Job, submitter: JobId, followed: set[JobId]) -> list[Job]:
+def _has_failed(job: Job) -> bool:
+    return isinstance(job.state, Ended) and job.outcome != "completed" and not was_not_needed(job.state.cause)
+
+
+def _side_jobs(context: Context, job: Job, submitter: JobId, followed: set[JobId]) -> list[tuple[Job, bool]]:
+    """Each with whether the submitter has had its changes."""
     tables = context.tables
     if not submitter or (caller := tables.jobs.get(submitter)) is None:
         return []
     queue = tables.specs[submitter].queue
-    names = list(map(str, numbers_in(queue.beside or ()))) if queue else []
+    had = dict.fromkeys(map(str, numbers_in(queue.failed_beside if queue else ())))
+    names = [*had, *map(str, numbers_in(queue.beside or ()))] if queue else []
     for index in range(caller.calls_taken):
         call = submission_name(caller.user, key_of_call(caller, index))
         if call != job.origin and (submission := tables.submissions.get(call)):
             names += submission.jobs
-    others = (tables.jobs.get(name) for name in names if name not in followed)
-    return [other for other in others if other and not other.calls_taken]
+    others = _newest_tries(context, [name for name in names if name not in followed])
+    return [
+        (other, other.id in had)
+        for other in others
+        if followed.isdisjoint([other.id, *other.rerun_of]) and not (other.calls_taken or other.counted_calls)
+    ]
+
+
+def _newest_tries(context: Context, names: list[JobId]) -> list[Job]:
+    """For jobs that scripts have submitted. A rerun has the alias of the job that it repeats."""
+    tables = context.tables
+    newest = {job.id: job for job in filter(None, map(tables.jobs.get, names))}
+    for job in {job.origin: job for job in newest.values()}.values():
+        queue, first = tables.specs[job.id].queue, tables.submissions.get(job.origin)
+        for name in tables.catalog.by_queue_id(job.user, queue.alias) if queue else ():
+            if not (first and int(name) <= int(first.jobs[-1])) and (rerun := tables.jobs.get(name)):
+                newest.update((old, rerun) for old in rerun.rerun_of if old in newest)
+    return list({job.id: job for job in newest.values()}.values())
 
 
 def _followed(context: Context, replication: Replication, job: Job, taker: JobSpec, is_named: bool = True) -> Followed:
@@ -101,6 +132,8 @@ def _followed(context: Context, replication: Replication, job: Job, taker: JobSp
     result = replication.stored(job.result) if job.result else None
     directory = spec.input_path.removeprefix(taker.input_path).lstrip("/") or "."
     followed = Followed(run, replication.stored(spec.inputs), result, directory, is_named)
+    if job.branch_point:
+        followed.branch_point = replication.stored(job.branch_point.checkpoint.root)
     if queue := spec.queue:
         id, user = known_id(spec, job.id, job.level), user_of(spec.env)
         names = (file_name(each, spec, queue, id, user) for each in dict.fromkeys((queue.output, queue.error)) if each)

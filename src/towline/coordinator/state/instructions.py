@@ -92,6 +92,7 @@ class Followed:
     directory: str = "."  # from that of the other job
     is_named: bool = True  # otherwise it is a side job
     first: Stored | None = None  # see `Tracked.after`. It has no sites if that job is removed
+    branch_point: Stored | None = None  # the checkpoint that it was branched from
 
 
 @dataclass(slots=True)

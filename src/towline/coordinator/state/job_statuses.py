@@ -93,7 +93,7 @@ class JobStatuses:
         if isinstance(ended := job.state, states.Ended):
             status.reason, status.ended_at, status.exit_status = str(ended) or None, ended.at, ended.exit_status
             status.work_lost = job.work_lost
-            if job.awaits_delivery(spec):
+            if job.awaits_delivery(spec) or job.counted_calls:
                 status.reason, status.ended_at, status.exit_status, status.saving = str(cause), None, None, True
             elif problem := job.delivery.problem:
                 words = f"not all of its files have been delivered, and `fetch` gives the rest: {problem}"
@@ -170,7 +170,7 @@ class JobStatuses:
         if job.awaits_delivery(self._context.tables.specs[job.id]):
             problem = job.delivery.problem if job.delivery.root == state.output else None
             return ("paused", waits.NotDelivered(problem, job.id)) if problem else ("running", waits.Delivering())
-        return state.outcome, state.cause
+        return ("running", waits.Submitting()) if job.counted_calls else (state.outcome, state.cause)
 
     def _storage_trouble(self, job: Job) -> StorageTrouble | None:
         if shortage := self._replication.short_of_room.get(job.id):

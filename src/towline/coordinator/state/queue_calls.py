@@ -1,14 +1,23 @@
-"""Makes the jobs that a job has submitted with `sbatch` or `qsub`. `protocol/queue_calls.py` has the rules."""
+"""Makes the jobs that a job has submitted with `sbatch` or `qsub`. `protocol/queue_calls.py` has the rules.
 
-from collections.abc import Sequence
+One commit makes only a few jobs, or one large array. The calls that are left wait in the caller's record, and the
+callers take turns. None is shown as ended, followed or removed before its last call has been taken.
+"""
+
+from collections import deque
+from collections.abc import Iterator, Sequence
 
 from msgspec.structs import replace
 
+from towline.coordinator.state.catalog import Catalog, Label
 from towline.coordinator.state.context import Context, Transition
 from towline.coordinator.state.job_states import HAS_EXIT, Ended
 from towline.coordinator.state.machine import events
 from towline.coordinator.state.records import Job
+from towline.coordinator.state.sizes import SIZES
 from towline.coordinator.state.submissions import Submissions
+from towline.coordinator.state.tables import Tables
+from towline.coordinator.state.turns import take_first
 from towline.protocol import stops
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.causes import Failure
@@ -18,6 +27,7 @@ from towline.protocol.queue_ids import QueueId, parse_id
 from towline.protocol.queue_job import Ending, QueueJob, dependencies_of
 
 _WOULD_RECUR = stops.CannotCheckpoint | stops.NeverFits | stops.RepeatedFault | stops.StepTooLong
+_DEPENDENCIES_PER_JOB = 50  # so many count as much as one job in the work of a turn
 
 
 def _ends_its_chain(cause: stops.StopCause | None) -> bool:
@@ -25,10 +35,46 @@ def _ends_its_chain(cause: stops.StopCause | None) -> bool:
     return cause.is_refusal if isinstance(cause, Failure) else isinstance(cause, _WOULD_RECUR)
 
 
+class _Catalogs:
+    """The catalog lacks the jobs that users have not been shown yet, such as those of a script's last call."""
+
+    def __init__(self, tables: Tables) -> None:
+        self._tables, self._next_job = tables, tables.meta.next_job
+        self._unshown, self._labels = Catalog(), deque[Label]()
+
+    def of_all_jobs(self) -> tuple[Catalog, Catalog]:
+        """They may also list jobs that have been removed."""
+        tables, labels = self._tables, self._labels
+        while labels and (labels[0].number in tables.catalog.all or str(labels[0].number) not in tables.jobs):
+            self._unshown.discard(labels.popleft())
+        for number in range(self._next_job, tables.meta.next_job):
+            if number not in tables.catalog.all and (job := tables.jobs.at_hand(str(number))):
+                labels.append(Label.of(job.id, job.user, tables.specs[job.id]))
+                self._unshown.add(labels[-1])
+        self._next_job = tables.meta.next_job
+        return tables.catalog, self._unshown
+
+
 class QueueCalls:
     def __init__(self, context: Context, submissions: Submissions) -> None:
         self._context, self._submissions = context, submissions
+        self._catalogs, self._room_jobs = _Catalogs(context.tables), max(1, SIZES.jobs_per_turn)
+        self._callers = {job.id: None for job in context.tables.index.not_fresh() if job.counted_calls}
         context.observers.append(self._follow)
+
+    @property
+    def has_calls_left(self) -> bool:
+        return bool(self._callers)
+
+    def take_turn(self) -> None:
+        """Call it once for each commit."""
+        self._room_jobs = max(1, SIZES.jobs_per_turn)
+        while self._callers and self._room_jobs > 0:
+            job = self._context.tables.jobs[take_first(self._callers, 1)[0]]
+            first = job.calls_taken
+            self._take(job, job.counted_calls)
+            self._end_chain(job, first)
+            self._context.promise(job.id)
 
     def _follow(self, job: Job, transition: Transition) -> None:
         event, before = transition.event, transition.before
@@ -36,17 +82,27 @@ class QueueCalls:
             self._take(job, next(each.calls for each in transition.candidates if each.cut == event.cut))
         elif isinstance(event, events.ExitCounted) and isinstance(before, HAS_EXIT) and before.exit:
             self._take(job, before.exit.calls)
+        self._end_chain(job, 0)
+
+    def _end_chain(self, job: Job, first: int) -> None:
+        """If the job's end calls for it, fails the jobs of its calls from the `first` on."""
         if isinstance(job.state, Ended) and _ends_its_chain(job.state.cause):
-            for made in (each for index in range(job.calls_taken) for each in self._waiting_of(job, index)):
+            for made in (each for index in range(first, job.calls_taken) for each in self._waiting_of(job, index)):
                 self._context.apply(made, events.CannotRun(stops.ChainEnded(job.id)))
 
     def _take(self, job: Job, calls: Sequence[bytes]) -> None:
         for index in range(job.calls_taken, len(calls)):
+            if self._room_jobs <= 0:
+                self._context.apply(job, events.CallsLeft(list(calls)))
+                self._callers[job.id] = None
+                return
             if isinstance(call := unpack(calls, index), SubmitCall):
                 self._submit(job, index, call)
             else:
                 self._withdraw(job, call)
             self._context.apply(job, events.CallTaken())
+        if not job.counted_calls:
+            self._callers.pop(job.id, None)
 
     def _waiting_of(self, job: Job, index: int) -> list[Job]:
         """The jobs of that call which have not ended."""
@@ -54,8 +110,9 @@ class QueueCalls:
         return [each for each in made if each and not each.outcome]
 
     def _withdraw(self, job: Job, withdrawal: Withdrawal) -> None:
-        members = set(withdrawal.members)
-        for made in self._waiting_of(job, withdrawal.call):
+        members, waiting = set(withdrawal.members), self._waiting_of(job, withdrawal.call)
+        self._room_jobs -= len(members or waiting) + len(waiting) // _DEPENDENCIES_PER_JOB
+        for made in waiting:
             if not members or self._context.tables.specs[made.id].member in members:
                 self._context.apply(made, events.TerminationWanted("cancelled", stops.Withdrawn(job.id)))
 
@@ -74,6 +131,7 @@ class QueueCalls:
         except Refusal as refusal:
             problem = str(refusal)
         made = self._submissions.add_for(job, index, specs)
+        self._room_jobs -= len(made) * (1 + len(follows) // _DEPENDENCIES_PER_JOB)
         context.narrate(job, "called", f"its script has submitted job {as_ranges(made)}, as {queue.alias}")
         for name in made if problem else ():
             context.apply(context.tables.jobs[name], events.CannotRun(stops.InputsRefused(problem)))
@@ -84,27 +142,25 @@ class QueueCalls:
         follows, ids = {job.id: asked[CALLER]}, {word: parse_id(word) for word in asked if word != CALLER}
         if not ids and not call.is_singleton:
             return follows, [], []
-        # The catalog lacks the jobs that users have not been shown yet, such as those of the script's last call.
-        found: dict[str, list[Job]] = {first_member_behind(each.job) or each.job: [] for each in ids.values()}
-        listed = {name for word in found for name in tables.catalog.by_queue_id(job.user, word)}
-        archived = sorted((name for name in listed if name in tables.archive), key=int)
-        line = tables.specs[job.id].branchings
-        for other in [*(tables.jobs[name] for name in archived), *tables.jobs.values()]:
-            if other.user != job.user:
-                continue
-            spec = tables.specs[other.id]
-            if (
-                call.is_singleton
-                and (spec.name, spec.branchings) == (call.spec.name, line)
-                and self._is_news(other, job)
-            ):
-                follows.setdefault(other.id, "any")
-            for word in found.keys() & {other.id, *((spec.queue.alias, spec.queue.array_id) if spec.queue else ())}:
-                found[word].append(other)
+        catalogs, found = self._catalogs.of_all_jobs(), dict[str, list[Job]]()
+        for word in {first_member_behind(each.job) or each.job for each in ids.values()}:
+            names = sorted({name for each in catalogs for name in each.by_queue_id(job.user, word)}, key=int)
+            found[word] = list(filter(None, map(tables.jobs.get, names)))
+        for catalog in catalogs if call.is_singleton else ():
+            for name in self._namesakes(catalog, job, call.spec.name):
+                follows.setdefault(name, "any")
         meant = {word: self._meant(job, id, found[first_member_behind(id.job) or id.job]) for word, id in ids.items()}
         named, one_must_fail = dependencies_of((jobs, asked[word]) for word, jobs in meant.items())
         follows, unknown = follows | named, sorted(word for word, jobs in meant.items() if not jobs)
         return {name: follows[name] for name in [job.id, *sorted(follows, key=int)]}, one_must_fail, unknown
+
+    def _namesakes(self, catalog: Catalog, caller: Job, name: str) -> Iterator[JobId]:
+        tables = self._context.tables
+        line = tables.specs[caller.id].branchings
+        for other in filter(None, map(tables.jobs.at_hand, catalog.groups(caller.user, [name]).above(0))):
+            spec = tables.specs[other.id]
+            if (spec.name, spec.branchings) == (name, line) and self._is_news(other, caller):
+                yield other.id
 
     def _is_news(self, namesake: Job, caller: Job) -> bool:
         """Whether it has yet to end, or has changed the caller's directory since the caller was submitted."""

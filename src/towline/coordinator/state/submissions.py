@@ -271,8 +271,7 @@ class Submissions:
                 self._replication.record(dataclasses.replace(copying, root=root))
         jobs, repeats = [], {old: str(tables.meta.next_job + index) for index, old in enumerate(pending.reruns)}
         for index, spec in enumerate(pending.specs):
-            job = Job(str(tables.meta.next_job), pending.user, context.unix_s, name, Queued())
-            job = replace(job, delivery=first_record(context, job, spec)) if spec.deliveries else job
+            job = self._new_job(str(tables.meta.next_job), pending.user, name, spec)
             if spec.queue and spec.member is not None and not spec.queue.array_id:
                 spec = replace(spec, queue=replace(spec.queue, array_id=str(tables.meta.next_job - index)))
                 spec = _in_turn(spec, job.id) if index else spec
@@ -296,6 +295,10 @@ class Submissions:
         self._retention.close_upload(name)
         return jobs
 
+    def _new_job(self, id: JobId, user: str, submission: str, spec: JobSpec) -> Job:
+        job = Job(id, user, self._context.unix_s, submission, Queued())
+        return replace(job, delivery=first_record(self._context, job, spec)) if spec.deliveries else job
+
     def made_by(self, caller: Job, call: int) -> list[JobId]:
         return self.known(caller.user, key_of_call(caller, call)) or []
 
@@ -307,7 +310,7 @@ class Submissions:
         tables.meta.next_job += len(jobs)
         tables.submissions.put(name, Submission(jobs=jobs, level=LEVEL, asked_in=tables.meta.revision))
         for each, spec in zip(jobs, specs, strict=True):
-            job = Job(each, caller.user, context.unix_s, name, Queued())
+            job = self._new_job(each, caller.user, name, spec)
             tables.specs.put(each, spec if each == jobs[0] else _in_turn(spec, each))
             context.narrate(job, "submitted", f"submitted by the script of job {caller.id}")
             introduce(context, self._replication, job)

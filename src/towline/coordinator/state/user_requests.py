@@ -199,6 +199,8 @@ class UserRequests:
         jobs = self._named(who, ids)
         for job in jobs:
             is_open = job.outcome is None or job.awaits_delivery(self.context.tables.specs[job.id])
+            if job.counted_calls:
+                raise Refusal(f"job {job.id} is still submitting jobs, so it cannot be {verb} yet", "not_ended")
             if is_open and not (or_stuck and self.lifecycle.terminations.awaits_only_a_copy(job)):
                 raise Refusal(f"job {job.id} has not ended, so it cannot be {verb}; cancel it first", "not_ended")
         return jobs

@@ -59,6 +59,7 @@ _READ_TIMES = (
     f' exec "$0" {_WITH_TIMES} "$t" "$@"'
 )
 _MOST_POLLS = 5
+_QUOTED_CHARS = 500  # of a call, in the reason for a failure
 _CANCELLED = {"JobState": "CANCELLED", "StateCompact": "CA"}
 _ONLY_ITS_OWN = (
     "a job can signal only itself, and cancel only the jobs that it has submitted, by their ids. For a step, send its"
@@ -123,6 +124,7 @@ class QueueDesk:
                 caller.send(answer)
             except (Refusal, UnicodeError) as problem:
                 words = " ".join([argv[0], *argv[3 if argv[1:2] in ([_WITH_SCRIPT], [_WITH_TIMES]) else 1 :]])
+                words = words[:_QUOTED_CHARS] + " ..." * (len(words) > _QUOTED_CHARS)
                 self._context.fail(f"a script called `{os.fsencode(words).decode(errors='replace')}`, but {problem}")
                 await loop.sock_recv(caller, 1)  # with no answer it cannot go on, and no cut can hold it
 
@@ -170,7 +172,8 @@ class QueueDesk:
         if text is None and (text := wrapped(options, operands, words)) is None:
             has_odd_names = not all(map(str.isidentifier, caller.env))  # as exported functions have
             shell = ["/bin/bash", "-p"] if has_odd_names else ["/bin/sh"]  # dash drops them, and -p leaves them unread
-            return [*shell, "-c", _READ_SCRIPT, f"{RUN_PATH}/launchers/{name}", *(operands or "-")[:1], *words]
+            reader = [*shell, "-c", _READ_SCRIPT, f"{RUN_PATH}/launchers/{name}", *(operands or "-")[:1]]
+            return _with_arguments(reader, words)
         if len(os.fsencode(text)) > _SCRIPT_BYTES:
             raise Refusal(f"a job can submit a script of at most {_SCRIPT_BYTES:,} bytes. Let a short one call it")
         alias = alias_of(self._context.launch.incarnation.job, len(state.calls))
@@ -233,6 +236,12 @@ class QueueDesk:
         for to_script in (True, False) if is_full else (is_batch,):
             self.state.signals.append(EarlySignal(number=number, ahead_s=0, to_script=to_script))
         return _printing("")
+
+
+def _with_arguments(command: list[str], words: list[str]) -> list[str]:
+    """An empty first word has the stand-in add its own. One that was restored from an earlier release cannot."""
+    fits = len(os.fsencode("\0".join([*command, *words]))) < _ANSWER_BYTES
+    return [*command, *words] if fits else ["", *command]
 
 
 def _printing(text: str) -> list[str]:

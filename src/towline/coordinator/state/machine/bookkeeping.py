@@ -172,8 +172,14 @@ def give_up_cut(change: Change, event: events.CutGivenUp) -> None:
     change.job.candidates = [each for each in change.job.candidates if each.cut != event.cut]
 
 
+def keep_calls(change: Change, event: events.CallsLeft) -> None:
+    change.job.counted_calls = event.calls
+
+
 def count_call(change: Change, event: events.CallTaken) -> None:
     change.job.calls_taken += 1
+    if change.job.calls_taken >= len(change.job.counted_calls):
+        change.job.counted_calls = []
 
 
 def count_cut(change: Change, event: events.CutCounted) -> None:

@@ -157,6 +157,12 @@ class TerminationOver(Event):
     unsaved: Unsaved | None = None  # why the wait for its work has been given up
 
 
+class CallsLeft(Event):
+    """Not all of these can be carried out in the commit in which they count."""
+
+    calls: list[bytes]
+
+
 class CallTaken(Event):
     """The next of its calls of `sbatch` or `scancel` has been carried out."""
 

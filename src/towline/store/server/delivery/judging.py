@@ -1,5 +1,6 @@
 """Decides, by what lies at a file's name, whether the file counts as delivered, is written, or has to wait."""
 
+import errno
 import functools
 import os
 import stat
@@ -12,7 +13,7 @@ from towline.store.in_place import Piece, count_pieces, data_ranges, extents_in_
 from towline.store.server.delivery.content import CountedFiles, Input, hash_piece, mark_of
 from towline.store.server.delivery.copies import in_the_way
 from towline.store.server.delivery.destination import Destination
-from towline.store.server.delivery.ledger import Entry
+from towline.store.server.delivery.ledger import Entry, Stamp
 from towline.store.server.delivery.matches import Match
 from towline.store.server.site_calls import in_thread
 from towline.store.server.site_files import real_path
@@ -54,7 +55,7 @@ class Judge:
         if same and (entry := await in_thread(self._entry_if_in_users_keeping, match, same, status)):
             return entry
         if not status:
-            return None
+            return await self._entry_if_overtaken(match) if self._order.later_jobs else None
         if old and (own := await in_thread(self._own_version, old)):
             if same and own.pieces == same.pieces:
                 return await in_thread(destination.adopt, self.entry_for(match, own.pieces, own), own.status)
@@ -68,6 +69,23 @@ class Judge:
         if (kept := await self._pieces_if_superseded(match)) is not None:
             return self.entry_for(match, kept, is_own=False)
         return await self._take_over(path, status)
+
+    async def _entry_if_overtaken(self, match: Match) -> Entry | None:
+        """A later job may have delivered this very version, which has since been moved away."""
+        later = await in_thread(self.require_no_later_version, match.path, match.stamp)
+        if arrived := {entry.pieces for entry in later if entry.state == "named"}:
+            pieces = await self._counted.copy(match.file)
+            return self.entry_for(match, pieces, is_own=False) if pieces in arrived else None
+        return None
+
+    def require_no_later_version(self, path: bytes, stamp: Stamp) -> list[Entry]:
+        """Whoever has moved a later job's version away would put this one over it. Returns those jobs' entries."""
+        order = self._order
+        later = self._neighbours.entries_from(path, order.later_jobs, order.target.user) if order.later_jobs else {}
+        for job, entry in later.items():
+            if entry.stamp != stamp:
+                raise OSError(errno.EEXIST, f"Job {job} has delivered a later version, so this one is held back")
+        return list(later.values())
 
     async def _has_content_of(self, match: Match, old: Entry) -> bool:
         """A cut may have packed the same bytes into other chunks."""

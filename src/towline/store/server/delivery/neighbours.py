@@ -18,7 +18,7 @@ from collections.abc import Iterator, Sequence
 from towline.protocol.delivery import STATE_NAME, Target
 from towline.store.api import StoreError
 from towline.store.server.delivery.copies import hashed_name, in_the_way
-from towline.store.server.delivery.ledger import LEDGER_NAME, NOBODY, Entry, Ledger, LedgerIndex, Stamp
+from towline.store.server.delivery.ledger import LEDGER_NAME, NOBODY, Author, Entry, Ledger, LedgerIndex, Stamp
 from towline.store.server.in_place_reads import ABSENT
 from towline.store.server.site_files import closing, names_in, open_directory, open_top, status_at, sync_names
 from towline.store.tree import is_within, parents_of
@@ -136,14 +136,20 @@ class Neighbours:
         """The entry and the user of the other job that has last written this content there, or may be doing so."""
         found = []
         with self._reading:
-            for entry, user in self._entries_of_others(path):
+            for entry, (_, _, user) in self._entries_of_others(path):
                 if entry.is_own and entry.pieces == pieces:
                     if entry.changed_ns == status.st_ctime_ns:
                         return entry, user
                     found.append((entry, user))
         return max(found, key=lambda each: (each[0].state == "drafted", each[0].changed_ns), default=None)
 
-    def _entries_of_others(self, path: bytes) -> Iterator[tuple[Entry, str]]:
+    def entries_from(self, path: bytes, first_job: int, user: str) -> dict[int, Entry]:
+        """Those of the user's jobs from that id on, by job."""
+        with self._reading:
+            others = self._entries_of_others(path)
+            return {author.job: entry for entry, author in others if author.job >= first_job and author.user == user}
+
+    def _entries_of_others(self, path: bytes) -> Iterator[tuple[Entry, Author]]:
         """The newest ledgers come first, since the one that is sought is usually the previous leg's."""
         for states, parent, below in self._states_above(path):
             times_ns = {}
@@ -155,4 +161,4 @@ class Neighbours:
                 with contextlib.suppress(*ABSENT, StoreError), closing(open_directory(states, name)) as at:
                     ledger = Ledger(at, NOBODY, self._indexes[parent, name])
                     ledger.load([below])
-                    yield from ((entry, ledger.index.author.user) for entry in ledger.entries.values())
+                    yield from ((entry, ledger.index.author) for entry in ledger.entries.values())

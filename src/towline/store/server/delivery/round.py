@@ -156,6 +156,8 @@ class DeliveryRound:
         self._unrecorded.clear()
 
     def _is_small_and_new(self, match: Match) -> bool:
+        if self._order.later_jobs:
+            return False
         is_stored = not any(is_in_place(extent.chunk) for extent in match.file.extents)
         return is_stored and match.file.size_bytes <= _SMALL_BYTES and match.path not in self._ledger.entries
 
@@ -219,6 +221,9 @@ class DeliveryRound:
         for piece in await self._counted.named.find({each for draft in replacing for each in replaced_digests(draft)}):
             named[piece.digest].append(piece)
         await self._for_each_draft(replacing, keep_pieces)
+        if self._order.later_jobs:  # one of them may have overtaken the writing of these drafts
+            check = self._judge.require_no_later_version
+            await self._for_each_draft(drafts, lambda draft: check(draft.entry.path, draft.entry.stamp))
         drafts = [each for each in drafts if each.entry.path not in self._problems]
         intended = (each.entry for each in drafts)
         if new := [each for each in intended if each != ledger.entries.get(each.path) or each.path in ledger.sealed]:
@@ -228,7 +233,7 @@ class DeliveryRound:
         self._result.written_bytes += sum(entry.stamp[0] for entry in entries)
         return entries
 
-    async def _for_each_draft(self, drafts: list[Draft], work: Callable[[Draft], None]) -> None:
+    async def _for_each_draft(self, drafts: list[Draft], work: Callable[[Draft], object]) -> None:
         def work_on(some: Sequence[Draft]) -> None:
             for draft in some:
                 try:

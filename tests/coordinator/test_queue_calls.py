@@ -1,0 +1,93 @@
+"""The calls of jobs' scripts take turns with other work, and none has the leader look at the whole queue."""
+
+import pytest
+from msgspec.structs import replace
+
+from tests.support.scene import Scene
+from towline.coordinator.state.core import Coordinator
+from towline.coordinator.state.lifecycle import Lifecycle
+from towline.coordinator.state.queue_calls import QueueCalls
+from towline.coordinator.state.table import TableWithArchive
+from towline.protocol import api, orders
+from towline.protocol.base import Refusal
+from towline.protocol.identity import Identity
+from towline.protocol.queue_calls import CALLER, SubmitCall, alias_of, pack
+from towline.protocol.queue_job import QueueJob
+
+
+@pytest.fixture
+def scene(monkeypatch):
+    """Job 1 runs on. The script of job 2 makes the `calls`."""
+    scene, report = Scene(replicas=3), Lifecycle.report
+    scene.until_checkpoints(scene.submit(steps=5000), 1)
+    scene.calls, scene.kernel.sizes = [], {"jobs_per_turn": 10}
+
+    def report_with_calls(self, site, agent, news):
+        report(self, site, agent, replace(news, calls=scene.calls) if isinstance(news, orders.Exited) else news)
+
+    monkeypatch.setattr(Lifecycle, "report", report_with_calls)
+    return scene
+
+
+def call(scene, after=CALLER, **fields):
+    queue = QueueJob(queue="slurm", alias=alias_of("2", len(scene.calls)), follows={CALLER: "any", after: "ok"})
+    spec = replace(scene.users[0].specs[0], queue=queue, name="leg")
+    scene.calls.append(pack(SubmitCall(spec=spec, **fields), scene.calls))
+    return queue.alias
+
+
+def run_caller(scene, caller=None):
+    caller = caller or scene.submit(steps=3)
+    scene.until(lambda: scene.status(caller).state == "completed", step_s=0.5)
+    return scene.find_leader(None).state.tables
+
+
+def test_a_commit_makes_one_large_array_and_the_caller_ends_with_the_last(scene, monkeypatch):
+    for _ in range(4):
+        call(scene, members=list(range(15)))
+    shown, seal = {}, Coordinator.seal
+
+    def seal_and_look(state):
+        batch = seal(state)
+        if caller := state.tables.jobs.get("2"):
+            shown[len(state.tables.jobs) - 2] = state.views.jobs.status(caller).state
+        return batch
+
+    monkeypatch.setattr(Coordinator, "seal", seal_and_look)
+    run_caller(scene)
+    assert list(shown.items())[1:] == [(15, "running"), (30, "running"), (45, "running"), (60, "completed")]
+
+
+def test_a_new_leader_takes_each_call_that_is_left_once(scene, monkeypatch):
+    for _ in range(3):
+        call(scene, members=list(range(15)))
+    with monkeypatch.context() as paused:
+        paused.setattr(QueueCalls, "take_turn", lambda self: setattr(self, "_room_jobs", 10))
+        paused.setattr(QueueCalls, "has_calls_left", False)
+        caller = scene.submit(steps=3)
+        scene.until(lambda: scene.record(caller).calls_taken == 1), scene.wait(3)
+        with pytest.raises(Refusal, match="still submitting"):
+            scene.ask(api.Remove(ids=[caller]))
+        scene.elect(force=True), scene.wait(3)
+    assert len(run_caller(scene, caller).jobs) == 2 + 45
+
+
+def test_a_dependency_is_found_without_a_look_at_other_jobs(scene, monkeypatch):
+    alias, followed, looked_at = CALLER, QueueCalls._followed, set()
+    for number in range(25):
+        alias = call(scene, alias, is_singleton=number == 24)
+
+    def follow_and_count(*arguments):
+        with monkeypatch.context() as counting:
+            counting.setattr(TableWithArchive, "__getitem__", lambda rows, key: looked_at.add(key) or rows.at_hand(key))
+            return followed(*arguments)
+
+    monkeypatch.setattr(QueueCalls, "_followed", follow_and_count)
+    caller = scene.submit(steps=100)
+    specs = [replace(scene.users[1].specs[0], member=member, needs=[caller]) for member in range(30)]
+    others = scene.ask(
+        api.Submit(key="queue", specs=specs, uploaded_to="a"), Identity("user", scene.record(caller).user)
+    )
+    tables, legs = run_caller(scene, caller), [str(job) for job in range(33, 58)]
+    assert [tables.specs[leg].needs[1:] for leg in legs] == [[], *([leg] for leg in legs[:-2]), legs[:-1]]
+    assert caller in looked_at and looked_at.isdisjoint(others)
