@@ -20,6 +20,19 @@ def test_an_output_file_that_is_written_anew_is_shown_anew(me, edit):  # noqa: F
     assert me("run", "job.slurm").stdout.endswith((me.cwd / "new").read_text())
 
 
+def test_scancel_signals_or_kills_only_the_step_that_it_names(me):  # noqa: F811
+    write(me, "trap 'echo $1 saved; exit 3' TERM; touch $1; while true; do sleep 0.1 & wait; done 2>/dev/null", "model")
+    script = """#!/bin/bash
+        #SBATCH -n 3 -e errors
+        for name in a b c; do srun -n 1 sh model $name & pids+=($!); until [ -e $name ]; do sleep 0.1; done; done
+        scancel --signal=TERM $SLURM_JOB_ID.1 $SLURM_JOB_ID.9; wait ${pids[1]}; echo $?
+        scancel $SLURM_JOB_ID.0; wait ${pids[0]}; echo $?
+        scancel -s TERM $SLURM_JOB_ID.2; wait
+    """
+    write(me, script)
+    assert me("run", "job.slurm").stdout == "b saved\n3\n137\nc saved\n"
+
+
 STATIC_TOOL = b"""
 #include <fcntl.h>
 #include <signal.h>

@@ -11,6 +11,7 @@ from towline.pilot.lead.launched_steps import LaunchedSteps, Surroundings
 from towline.pilot.node.stand_ins import Action, Call, Launcher
 from towline.protocol import gang
 from towline.protocol.jobs import JobSpec, Program
+from towline.protocol.queue_calls import ScriptState
 from towline.protocol.steps import Inherited
 
 
@@ -24,6 +25,7 @@ class Farm:
         self.launch = SimpleNamespace(spec=spec, nodes=[SimpleNamespace(ranks=range(4))])
         self.gone, self.started, self.state = set(), [], SimpleNamespace(steps={})
         self.own = SimpleNamespace(is_running=self.is_running, files=SimpleNamespace(flush=nothing))
+        self.own.desk = SimpleNamespace(state=ScriptState(id="1"))
         self.tasks = Tasks()
         around = Surroundings([self.state], contextlib.nullcontext, nothing, list, list, list)
         self.steps = LaunchedSteps(self, around, self.tasks)

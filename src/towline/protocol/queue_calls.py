@@ -57,6 +57,7 @@ class ScriptState(Record, omit_defaults=True):
     ran_s: float = 0.0
     is_warned: bool = False  # its `EarlySignal` has come due
     signals: list[EarlySignal] = []  # that are yet to be sent
+    step_signals: tuple[tuple[int, int], ...] = ()  # the same for single steps: Slurm's number of each, and the signal
     calls: list[bytes] = []  # see `pack`
     submitted_bytes: int = 0  # the size of those calls' specs
     polls: int = 0  # how often it has asked about the jobs that it submitted, since the last call

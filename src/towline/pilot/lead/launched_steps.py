@@ -11,7 +11,7 @@ import shlex
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass, field
-from signal import SIGTERM
+from signal import SIGKILL, SIGTERM
 from typing import Any
 
 import msgspec
@@ -53,6 +53,7 @@ class Launched(Record):
     input: StepInput = msgspec.field(default_factory=StepInput)
     words: StepWords | None = None  # if the success check looks at it
     signals: list[int] = []  # that the launcher has had, and the ranks have not
+    cancel_signals: list[int] = []  # the same for `scancel JOB.STEP`, of which only SIGKILL ends the step
     step: Step | None = None  # while it is on its nodes
     ran_s: float = 0.0  # over all incarnations
     first_end_s: float | None = None  # its `ran_s` when a rank first ended, if it has a `wait_s`
@@ -90,7 +91,9 @@ class _Live:
     @property
     def is_cancelled(self) -> bool:
         saved = self.saved
-        return self.is_abandoned or any(each in saved.request.killed_by or not saved.step for each in saved.signals)
+        if self.is_abandoned or SIGKILL in saved.cancel_signals:
+            return True
+        return any(each in saved.request.killed_by or not saved.step for each in saved.signals)
 
 
 @dataclass(frozen=True)
@@ -148,6 +151,13 @@ class LaunchedSteps:
     def note_states(self) -> None:
         for number in self._placed:
             self._live[number].changes.notify()
+
+    def signal_step(self, step_id: int, number: int) -> None:
+        """For `scancel`. As under Slurm, only a step that has its slots can be named."""
+        for live in map(self._live.__getitem__, self._placed):
+            if live.saved.step_id == step_id:
+                live.saved.cancel_signals.append(number)
+                live.changes.notify()
 
     def awaited(self) -> str:
         """The background processes that alone keep some step from ending."""
@@ -350,16 +360,16 @@ class LaunchedSteps:
         saved = live.saved
         relays = [self._tasks.start(self._relay(live, step, node)) for node in live.processes]
         while not (live.is_cancelled or self._has_ended(live) or self._time_left(live)[0] <= 0):
-            if saved.signals:
+            if due := saved.signals or saved.cancel_signals:
                 async with self._around.between_cuts():
-                    await self._signal_ranks(live, saved.signals[0])
-                    del saved.signals[0]
+                    await self._signal_ranks(live, due[0])
+                    del due[0]
             if saved.request.grace_s and not saved.warned_s and 0 < saved.request.limit_s <= now_s() - live.began_s:
                 async with self._around.between_cuts():
                     await self._signal_ranks(live, SIGTERM)
                     saved.warned_s = now_s() - live.began_s
             await live.changes.until(
-                lambda: live.is_cancelled or saved.signals or self._has_ended(live),
+                lambda: live.is_cancelled or saved.signals or saved.cancel_signals or self._has_ended(live),
                 _LIMIT_CHECK_S if saved.request.limit_s or saved.request.wait_s else None,
             )
         why = (

@@ -268,7 +268,7 @@ class Lead:
         self._while_running.start(self._watch_progress())
         self._while_running.start(self._events.watch_handlers())
         if self._spec.batch:
-            self._while_running.start(keep_script_time(self._gang, self._cutter))
+            self._while_running.start(keep_script_time(self._gang, self._cutter, self._launched))
         if self._lost_position:
             self._while_running.start(self.position.await_position(self._lost_position))
         if not self._launch.resume:

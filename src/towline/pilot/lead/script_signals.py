@@ -9,12 +9,13 @@ import itertools
 from towline.host.clock import now_s
 from towline.pilot.lead.cutter import Cutter
 from towline.pilot.lead.gang import Gang
+from towline.pilot.lead.launched_steps import LaunchedSteps
 from towline.protocol.gang import SignalRanks
 
 _TICK_S = 0.25
 
 
-async def keep_script_time(nodes: Gang, cutter: Cutter) -> None:
+async def keep_script_time(nodes: Gang, cutter: Cutter, steps: LaunchedSteps) -> None:
     spec, state, serials = nodes.launch.spec, nodes.own.desk.state, itertools.count()
     early = spec.queue.signal if spec.queue else None
     while True:
@@ -25,6 +26,9 @@ async def keep_script_time(nodes: Gang, cutter: Cutter) -> None:
             state.ran_s += slept_s * nodes.own.can_run
             if early and spec.time_s and not state.is_warned and state.ran_s >= spec.time_s - early.ahead_s:
                 state.is_warned, state.signals = True, [*state.signals, early]
+            for step_id, number in state.step_signals:
+                steps.signal_step(step_id, number)
+            state.step_signals = ()
             while state.signals:
                 if (due := state.signals.pop(0)).to_script:
                     nodes.own.signal_script(due.number)

@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import os
 import re
+import signal
 import socket
 import struct
 import time
@@ -62,8 +63,8 @@ _MOST_POLLS = 5
 _QUOTED_CHARS = 500  # of a call, in the reason for a failure
 _CANCELLED = {"JobState": "CANCELLED", "StateCompact": "CA"}
 _ONLY_ITS_OWN = (
-    "a job can signal only itself, and cancel only the jobs that it has submitted, by their ids. For a step, send its"
-    " launcher a signal with `kill`"
+    "a job can signal only itself and its steps, and cancel only those steps and the jobs that it has submitted, by"
+    " their ids"
 )
 # Towline or the shell gives each job these anew.
 _NOT_PASSED_ON = re.compile(r"TOWLINE_\w+|GLIBC_TUNABLES|OPENSSL_ia32cap|(OLD)?PWD|SHLVL|_|HOSTNAME|")
@@ -221,6 +222,15 @@ class QueueDesk:
     def _cancel(self, name: str, words: Sequence[str]) -> list[str]:
         options, jobs = read_options(words, "-s --signal", "-b --batch,-f --full,-Q --quiet,-v --verbose")
         ids = list(map(parse_id, jobs))
+        try:
+            number = signal_number(options["--signal"]) if "--signal" in options else signal.SIGKILL.value
+        except CannotTake as error:
+            raise Refusal(f"it {error}") from None
+        steps = [id for id in ids if re.fullmatch("[0-9]{1,9}", id.step) and self._is_own(id._replace(step=""))]
+        if steps and name == "scancel":
+            self.state.step_signals += tuple((int(id.step), number) for id in steps)
+            if not (ids := [id for id in ids if id not in steps]):
+                return _printing("")
         if ids and name == "scancel" and "--signal" not in options and not any(map(self._is_own, ids)):
             self._withdraw(ids)
             return _printing("")
@@ -228,10 +238,6 @@ class QueueDesk:
             raise Refusal(_ONLY_ITS_OWN)
         if "--signal" not in options:
             raise Refusal("that ends the job. To let it complete, end the script with `exit 0`")
-        try:
-            number = signal_number(options["--signal"])
-        except CannotTake as error:
-            raise Refusal(f"it {error}") from None
         is_full, is_batch = "--full" in options, "--batch" in options or name == "qsig" or ids[0].step == "batch"
         for to_script in (True, False) if is_full else (is_batch,):
             self.state.signals.append(EarlySignal(number=number, ahead_s=0, to_script=to_script))
