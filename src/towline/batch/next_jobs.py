@@ -18,7 +18,7 @@ from towline.batch.login_profile import after_profile
 from towline.batch.own_options import likeness_of, options_for, override, own_lines
 from towline.batch.plan import programs_for, queue_job, refuse_unknown_ranks
 from towline.batch.request import Request, take_options
-from towline.batch.script_uses import shared_id_in
+from towline.batch.script_uses import meaning_of_shared_id, shared_id_in
 from towline.batch.shells import command_for, interpreter_of, is_login, shell_among
 from towline.batch.variables import names_in_folders
 from towline.protocol.base import Refusal
@@ -31,6 +31,7 @@ from towline.protocol.settings import Submitter
 from towline.protocol.software import RUN_PATH, SCRIPT_FILE, SPARE_SCRIPT
 
 _OF_THE_ARRAY = re.compile(r"SLURM_ARRAY_\w+|PBS_ARRAY\w+|TOWLINE_MEMBER")  # a member passes these on like its own
+OWN_SCRIPT = "TOWLINE_OWN_SCRIPT"  # holds the text of the caller's script, if `Caller.needs_own_script`
 NEVER_STARTS = "a job that another submits starts only when that one has ended"
 
 
@@ -45,6 +46,12 @@ class Caller:
     umask: int
     soft_limits: dict[int, int]
     level: int
+
+    @property
+    def needs_own_script(self) -> bool:
+        """Whether it has its array's id, and the earlier release that submitted it did not record what that means."""
+        own = self.spec.queue
+        return bool(own and self.id == own.array_id and not own.shared_id and self.level >= Since.FIRST_MEMBERS_ID)
 
 
 def operands_of(queue: Queue, words: Sequence[str]) -> tuple[Request, list[str]]:
@@ -146,13 +153,14 @@ def _means_caller(word: str, caller: Caller) -> bool:
     own = caller.spec.queue
     if not (own and word == caller.id == own.array_id):
         return word == caller.id
-    if own.shared_id == "unclear":
+    meaning = meaning_of_shared_id(caller.env[OWN_SCRIPT]) if OWN_SCRIPT in caller.env else own.shared_id
+    if meaning == "unclear":
         raise Refusal(
             f"{word} is the id both of this member and of its array, and the script does not show which it means. Write"
             " ${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID for the member, or"
             " ${SLURM_ARRAY_JOB_ID}_[$SLURM_ARRAY_TASK_MIN-$SLURM_ARRAY_TASK_MAX] for the array"
         )
-    return own.shared_id == "member"
+    return meaning == "member"
 
 
 def _cores_of_a_node(caller: JobSpec) -> int:

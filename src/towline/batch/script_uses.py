@@ -61,6 +61,12 @@ def shared_id_in(texts: Iterable[str]) -> SharedId | None:
     rest = _DEPENDENCY.sub("", code)
     if not (_JOBS_ID.search(rest) and _ARRAYS_ID.search(rest)):
         return None
+    return meaning_of_shared_id(code)
+
+
+def meaning_of_shared_id(text: str) -> SharedId:
+    """By the variable that the script's dependencies name."""
+    code = _MESSAGE.sub("", _COMMENT.sub("", text))
     named = " ".join(_DEPENDENCY.findall(_expanded(code)))
     means_member, means_array = bool(_JOBS_ID.search(named)), bool(_ARRAYS_ID.search(named))
     return "unclear" if means_member == means_array else "member" if means_member else "array"

@@ -91,12 +91,13 @@ def scripts_threads(spec: JobSpec) -> int:
 def known_id(spec: JobSpec, job: JobId, level: int) -> str:
     """The id that the job's scripts see. That is the one which `sbatch` printed, if a job called that.
 
-    It is that of an array only if the scripts may look for the member which has that id.
+    It is that of an array only if the scripts may look for the member which has that id. That goes for every script
+    without a `copy`, since an earlier release submitted it, and did not look.
     """
     if spec.queue and spec.queue.shared_id:
         is_first = spec.queue.alias and spec.queue.variables.get("SLURM_ARRAY_TASK_MIN") == str(spec.member)
         return spec.queue.array_id if is_first else job
-    if spec.queue and spec.queue.array_id == job and level >= Since.FIRST_MEMBERS_ID:
+    if spec.queue and spec.queue.copy and spec.queue.array_id == job and level >= Since.FIRST_MEMBERS_ID:
         return first_members_id(job)
     return spec.queue.alias if spec.queue and spec.queue.alias and spec.member is None else job
 

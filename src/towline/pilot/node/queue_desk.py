@@ -17,7 +17,7 @@ from collections.abc import Callable, Mapping, Sequence
 import msgspec
 
 from towline.batch.dates import DATE_FIELDS, LOCAL_TIME_FORMAT, date_text, read_local_time
-from towline.batch.next_jobs import NEVER_STARTS, Caller, next_job, operands_of, wrapped
+from towline.batch.next_jobs import NEVER_STARTS, OWN_SCRIPT, Caller, next_job, operands_of, wrapped
 from towline.batch.reports import REPORTS, read_options, row_of, steps_row
 from towline.batch.request import CannotTake
 from towline.batch.slurm import signal_number
@@ -54,6 +54,7 @@ _WITH_SCRIPT = "--towline-script"
 _READ_SCRIPT = (
     f't=$(head -c {_SCRIPT_BYTES + 1} -- "$1" && echo .) && shift && exec "$0" {_WITH_SCRIPT} "${{t%.}}" "$@"'
 )
+_READ_OWN_SCRIPT = f'export {OWN_SCRIPT}="$(head -c {_SCRIPT_BYTES} -- "$1" 2>/dev/null)"; shift; exec "$0" "$@"'
 _WITH_TIMES = "--towline-times"
 _READ_TIMES = (
     f't=$(for at in $1; do command -p date -d "@$at" "+{LOCAL_TIME_FORMAT}"; done); shift;'
@@ -168,11 +169,13 @@ class QueueDesk:
     def _submit(self, name: str, words: list[str], caller: Caller) -> list[str]:
         """The script is read by the job's own processes, which alone see its files."""
         queue, state = SUBMITTERS[name], self.state
+        has_odd_names = not all(map(str.isidentifier, caller.env))  # as exported functions have
+        shell = ["/bin/bash", "-p"] if has_odd_names else ["/bin/sh"]  # dash drops them, and -p leaves them unread
+        if (own := self._spec.queue) and caller.needs_own_script and OWN_SCRIPT not in caller.env:
+            return _with_arguments([*shell, "-c", _READ_OWN_SCRIPT, f"{RUN_PATH}/launchers/{name}", own.command], words)
         text, words = (words[1], words[2:]) if words[:1] == [_WITH_SCRIPT] and words[1:] else (None, words)
         options, operands = operands_of(queue, words)
         if text is None and (text := wrapped(options, operands, words)) is None:
-            has_odd_names = not all(map(str.isidentifier, caller.env))  # as exported functions have
-            shell = ["/bin/bash", "-p"] if has_odd_names else ["/bin/sh"]  # dash drops them, and -p leaves them unread
             reader = [*shell, "-c", _READ_SCRIPT, f"{RUN_PATH}/launchers/{name}", *(operands or "-")[:1]]
             return _with_arguments(reader, words)
         if len(os.fsencode(text)) > _SCRIPT_BYTES:
