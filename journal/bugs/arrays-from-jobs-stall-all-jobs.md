@@ -1,17 +1,23 @@
 # Seven members each submit three large arrays and end together, and the coordinator answers nobody for longer than two leases.
 
-**Open.** `tests/known_issues/cases/arrays-from-jobs-stall-all-jobs/` shows it.
+Found by the tester of work under stress.
 
-Kind: hang
-Rank: 2
-Area: Chains
-Promise: docs/promises.md, Limits: "Jobs in one submission ... 5,000" and "Jobs that have not ended ... 200,000"; coordinator/state/sizes.py: "Requests and leases wait for one turn of any long work, and no longer."
-Trigger: Each of seven members calls `sbatch --array=1-4000 month.sh` three times. That is 84,000 jobs, within every limit.
-Expected: Other jobs and commands go on, as when a user submits the same arrays one after another.
-Got: `towline status` of another job had no answer for over 45 s. A lease lasts 20 s. One caller with 15,000 jobs takes 8 s.
-Cause: src/towline/coordinator/state/queue_calls.py:33 makes the jobs of all calls of all jobs that count in one pass of `Lifecycle.settle`, and so in one commit. `Submissions.settle` gives each large submission of a user a commit of its own. Nothing enforces MAX_COMMIT_KEYS or MAX_COMMIT_BYTES of coordinator/control/api.py. Only read.
-Repeats: 2 of 2
-Control: The same calls with arrays of 40.
-Known: no
-Fix: Record the counted calls with the job, and make their jobs in later turns, one large array to a commit. `calls_taken` already says how far that has come. Show the caller as ended only after the last.
-Found by: the tester of work under stress
+**How it showed.** Seven jobs each submitted three arrays of 4,000. `towline status` of another job had no answer for over 45 s.
+
+**Cause.** The commit in which a cut or an output counted made all the jobs of all its calls.
+
+**Fix.** A commit takes calls until it has made `jobs_per_turn` jobs, and so at most one large array. The calls that are left are stored in
+`Job.counted_calls`, and the callers take turns, also under a new leader. A caller is not shown as ended, followed, rerun, removed or
+archived before its last call is taken.
+
+**Other options.** Putting off the count of other callers would leave one caller's 15,000 jobs in one commit. Making the jobs before the
+count would submit calls that may yet be rolled back. Neither was built.
+
+**A failed try.** With turns alone the case still showed the bug. Two more changes were then made together. A large array is followed by a
+rest, since a request takes many round trips and could meet a turn at each. And the jobs that wait for an ended one are looked at a few at a
+time. The longest silence was then 6 s, on a busy machine.
+
+**Cost.** Such a caller reads as `running` for about 2 s more for each array of 4,000, and other jobs' calls wait for that rest too.
+
+**Test.** `tests/coordinator/test_queue_calls.py`: `test_a_commit_makes_one_large_array_and_the_caller_ends_with_the_last`,
+`test_a_new_leader_takes_each_call_that_is_left_once`.

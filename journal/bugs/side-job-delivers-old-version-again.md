@@ -1,17 +1,18 @@
 # A side job delivers an old restart file a second time, after the next leg's newer one, and an archiver overwrites the only copy of that
 
-**Open.** `tests/known_issues/cases/side-job-delivers-old-version-again/` shows it.
+Found by a model testing chains with delivery, branches and reruns.
 
-Kind: loss
-Rank: 1
-Area: Delivery
-Promise: D1 ("each version once"); `docs/delivery.md`, "You may move it away"
-Trigger: Leg 1 writes `restart.nc`, takes its checksum, and submits leg 2 and a slow plot, which never touches the file. An archiver moves delivered files to tape. There is no fault.
-Expected: Year 1 arrives, then year 2, and nothing more.
-Got: Year 1 arrives again when the plot ends, and takes the place of year 2 on tape. The stores have dropped year 2, and all three jobs are `completed`.
-Cause: The stores keep year 1, since leg 1 read it, so the plot has it as a stored input. `Judge.look_at` in `store/server/delivery/judging.py` returns at `if not status` before `_pieces_if_superseded`, and asks no neighbour's list whether that version has arrived. `failed-legs-file-arrives-after-its-successors` has the same effect by another way.
-Repeats: 3 of 3
-Control: Passes with no side job.
-Avoid: Give each leg's files names of their own, or move none away until the chain has ended.
-Made by: no fix
-Found by: a model testing chains with delivery, branches and reruns
+**How it showed.** Leg 1 wrote and read `restart.nc`, and leg 2 replaced it. An archiver moved each away. A slow plot, which had year 1 as
+an input, then delivered that again, and the archiver put it over year 2.
+
+**Cause.** A job delivered every stored input whose name was free.
+
+**Fix.** A file that a job got from another, and has left alone, counts as delivered if a list of the same user's shows that very version,
+or a note shows that it has been superseded. What lies at its name does not matter.
+
+**Cost.** Each job hashes such a file once, and looks it up in the other jobs' lists. Small ones are not written in batches.
+
+**Test.** `tests/store/test_delivery_heirs.py`: `test_an_old_version_neither_arrives_again_nor_waits`,
+`test_a_given_file_that_only_looks_like_a_delivered_one_arrives`.
+
+**For users.** If you moved delivered files away while a chain with side jobs ran, check that your archive has the last leg's version of each file that several legs wrote.

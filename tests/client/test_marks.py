@@ -203,3 +203,9 @@ async def test_an_older_cache_takes_no_mark_away(top):
     for job in reversed(jobs):
         await fetch(job)
     assert list(map(mark, jobs)) == ["whole", "whole"]
+
+
+async def test_a_leg_replaces_the_files_that_an_earlier_release_has_fetched_of_the_leg_before(top):
+    await fetch(await played(top, "", "echo 1 > restart", name="1 1.0 in"), top / "out")
+    leg, known = await played(top, "", "echo 22 > restart", name="2 3.0 in"), {"1": "1 1.0 in"}
+    assert await fetch(leg, top / "out", part={"earlier_legs": ["1"]}, identities=known, deployment="new/") == []

@@ -63,7 +63,7 @@ def test_a_new_leader_takes_each_call_that_is_left_once(scene, monkeypatch):
         call(scene, members=list(range(15)))
     with monkeypatch.context() as paused:
         paused.setattr(QueueCalls, "take_turn", lambda self: setattr(self, "_room_jobs", 10))
-        paused.setattr(QueueCalls, "has_calls_left", False)
+        paused.setattr(QueueCalls, "has_calls_due", False)
         caller = scene.submit(steps=3)
         scene.until(lambda: scene.record(caller).calls_taken == 1), scene.wait(3)
         with pytest.raises(Refusal, match="still submitting"):

@@ -1,8 +1,9 @@
 """What a batch script has done through the queue's commands. Each cut holds it, so it rolls back with the script.
 
 A call of `sbatch` or `qsub` only adds to this record. The report of each cut, and that of the output, lists all calls
-so far. The commit in which one of those counts makes the jobs of the calls that are new. So each call submits once,
-and a call that is rolled back submits nothing. A `scancel` of such a job is an entry of the same list.
+so far. The commit in which one of those counts makes the jobs of the calls that are new, or records them for the
+next commits. So each call submits once, and a call that is rolled back submits nothing.
+A `scancel` of such a job is an entry of the same list.
 """
 
 import zlib

@@ -280,7 +280,7 @@ class Coordinator:
         for plan in self._decide(is_tick=is_tick):
             self._follow(plan)
         self._lifecycle.settle()
-        self._unfinished |= self._queue_calls.has_calls_left
+        self._unfinished |= self._queue_calls.has_calls_due
         batch = context.seal()
         batch.instructions = self._withheld.screen(batch.instructions)
         return batch

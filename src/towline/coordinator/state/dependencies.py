@@ -23,6 +23,7 @@ from towline.coordinator.state.machine.events import CannotRun
 from towline.coordinator.state.records import Job
 from towline.coordinator.state.replication import Copying, Replication
 from towline.coordinator.state.retention import Retention
+from towline.coordinator.state.sizes import SIZES
 from towline.protocol import stops, waits
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.identity import Identity
@@ -190,11 +191,16 @@ class Dependencies:
             if (waiting := self._waiting.get(name)) and ended.id in waiting.unfinished:
                 self._note(name, ended.id)
                 if waiting.failure or not waiting.unfinished:
-                    self._context.due[name] = None
+                    self._wake(name)
                 elif ended.outcome == "completed" and ended.id not in waiting.unfinished:
                     self._read_ahead(name, ended)
             elif waiting and ended.id in waiting.unnamed:
-                self._context.due[name] = None
+                self._wake(name)
+
+    def _wake(self, waiter: JobId) -> None:
+        """Many arrays may wait for one job."""
+        context = self._context
+        (context.due if len(context.due) < SIZES.jobs_per_turn else context.due_later)[waiter] = None
 
     def _read_ahead(self, waiter: JobId, ended: Job) -> None:
         """An analysis then waits only for the listings of its last members."""

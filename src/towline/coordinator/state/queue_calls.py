@@ -27,6 +27,7 @@ from towline.protocol.queue_ids import QueueId, parse_id
 from towline.protocol.queue_job import Ending, QueueJob, dependencies_of
 
 _WOULD_RECUR = stops.CannotCheckpoint | stops.NeverFits | stops.RepeatedFault | stops.StepTooLong
+_REST_PER_JOB_S = 0.0005  # after a large array. A request takes many round trips, and must not meet one at each
 _DEPENDENCIES_PER_JOB = 50  # so many count as much as one job in the work of a turn
 
 
@@ -60,15 +61,18 @@ class QueueCalls:
         self._context, self._submissions = context, submissions
         self._catalogs, self._room_jobs = _Catalogs(context.tables), max(1, SIZES.jobs_per_turn)
         self._callers = {job.id: None for job in context.tables.index.not_fresh() if job.counted_calls}
+        self._rests_until_s = 0.0
         context.observers.append(self._follow)
 
     @property
-    def has_calls_left(self) -> bool:
-        return bool(self._callers)
+    def has_calls_due(self) -> bool:
+        return bool(self._callers) and self._context.now_s >= self._rests_until_s
 
     def take_turn(self) -> None:
         """Call it once for each commit."""
-        self._room_jobs = max(1, SIZES.jobs_per_turn)
+        if self._room_jobs < 0:
+            self._rests_until_s = self._context.now_s - self._room_jobs * _REST_PER_JOB_S
+        self._room_jobs = max(1, SIZES.jobs_per_turn) if self._context.now_s >= self._rests_until_s else 0
         while self._callers and self._room_jobs > 0:
             job = self._context.tables.jobs[take_first(self._callers, 1)[0]]
             first = job.calls_taken

@@ -47,14 +47,36 @@ class Judge:
 
     async def look_at(self, match: Match) -> Entry | Found | None:
         """Gives an entry if nothing has to be written, else what may be replaced, or None if the name is free."""
+        verdict = await self._verdict_on(match)
+        if isinstance(verdict, Entry):
+            given = None if verdict.is_own else await self._heirs_input(match.path)
+            if given and verdict.mode != (self._ledger.entries.get(match.path) or given.file).mode:
+                await in_thread(self._pass_mode_on, verdict)
+        elif match.path in self._ledger.sealed and (old := self._ledger.entries[match.path]).state == "named":
+            await in_thread(self._neighbours.note_superseded, match.path, old.stamp)
+        return verdict
+
+    def _pass_mode_on(self, entry: Entry) -> None:
+        """To a file that another job of this user has delivered, if it is still there as it was."""
+        if status := self._destination.holds(entry.path, entry.pieces):
+            _, user = self._neighbours.last_writer(entry.path, entry.pieces, status) or (None, "")
+            if user == self._order.target.user:
+                self._destination.adopt(replace(entry, is_own=True), status)
+
+    async def _verdict_on(self, match: Match) -> Entry | Found | None:
         destination, path, old = self._destination, match.path, self._ledger.entries.get(match.path)
         status = await in_thread(destination.status_of, path)
-        if not old and (pieces := await in_thread(self._pieces_if_from_here, match, status)):
+        # What has become of a dropped file that the job has left alone is for its user to say.
+        compared = None if status and await self.is_as_given(match) else status
+        if not old and (pieces := await in_thread(self._pieces_if_from_here, match, compared)):
             return replace(self.entry_for(match, pieces, is_own=False), state="inherited")
+
         same = old if old and await self._has_content_of(match, old) else None
         if same and (entry := await in_thread(self._entry_if_in_users_keeping, match, same, status)):
             return entry
         if not status:
+            if (arrived := await self._pieces_if_arrived_before(match)) is not None:
+                return self.entry_for(match, arrived, is_own=False)
             return await self._entry_if_overtaken(match) if self._order.later_jobs else None
         if old and (own := await in_thread(self._own_version, old)):
             if same and own.pieces == same.pieces:
@@ -62,13 +84,26 @@ class Judge:
             if not await in_thread(self._neighbours.forbid_changing, path, own.pieces):
                 return own
         if (equal := await self._pieces_if_equal(path, match.file, status)) is not None:
-            is_heir = await self._is_as_given(match)
+            is_heir = await self.is_as_given(match)
             is_from_job = is_heir and await self._is_from_job(path)
             await in_thread(lambda: self._neighbours.mark(path, equal, is_heir=is_heir, is_from_job=is_from_job))
             return await in_thread(destination.adopt, self.entry_for(match, equal, is_own=False), status)
         if (kept := await self._pieces_if_superseded(match)) is not None:
             return self.entry_for(match, kept, is_own=False)
+        if (arrived := await self._pieces_if_arrived_before(match)) is not None:
+            return self.entry_for(match, arrived, is_own=False)
         return await self._take_over(path, status)
+
+    async def _pieces_if_arrived_before(self, match: Match) -> bytes | None:
+        """For a file that the job got from another and left alone. It must not arrive again, after a later version."""
+        has_changed_it = (old := self._ledger.entries.get(match.path)) and old.is_own  # and has since fallen back
+        if has_changed_it or not (await self.is_as_given(match) and await self._is_from_job(match.path)):
+            return None
+        known = await in_thread(self._neighbours.delivered_as, match.path, match.stamp, self._order.target.user)
+        if known is None and not await in_thread(self._neighbours.was_taken_over, match.path, match.stamp):
+            return None
+        pieces = await self._counted.copy(match.file)
+        return pieces if known in (None, pieces) and await self._has_given_content(match, pieces) else None
 
     async def _entry_if_overtaken(self, match: Match) -> Entry | None:
         """A later job may have delivered this very version, which has since been moved away."""
@@ -170,7 +205,7 @@ class Judge:
         order = self._order
         return await self._counted.input_at(order.inputs, path) if order.inputs and order.given else None
 
-    async def _is_as_given(self, match: Match) -> bool:
+    async def is_as_given(self, match: Match) -> bool:
         """Whether the job got the file from another, and it still has its size and time."""
         given = await self._heirs_input(match.path)
         return bool(given and (given.file.size_bytes, given.file.mtime_ns) == match.stamp)
@@ -182,17 +217,20 @@ class Judge:
 
     async def _pieces_if_superseded(self, match: Match) -> bytes | None:
         """For a file that the job got from another and left alone, and that a third has since replaced there."""
-        if not await self._is_as_given(match):
+        if not await self.is_as_given(match):
             return None
         if not await in_thread(self._neighbours.was_taken_over, match.path, match.stamp):
             return None
         pieces = await self._counted.copy(match.file)
         if not await in_thread(self._destination.keeps_readable, match.path, pieces):
             return None
+        return pieces if await self._has_given_content(match, pieces) else None
+
+    async def _has_given_content(self, match: Match, pieces: bytes) -> bool:
         given = await self._heirs_input(match.path)
         assert given
         is_same = mark_of(given.file.size_bytes, given.file.extents) == match.mark
-        return pieces if is_same or await self._counted.copy(given.file) == pieces else None
+        return is_same or await self._counted.copy(given.file) == pieces
 
     async def _take_over(self, path: bytes, status: os.stat_result) -> Found:
         """A job may replace the very file that it started with, if that came from its own user's jobs.

@@ -124,6 +124,19 @@ class Neighbours:
             _link_once(self._owner, at, name)
         self.lift_bans(path, pieces)
 
+    def note_superseded(self, path: bytes, stamp: Stamp) -> None:
+        """For a version of the job's own that its ledger is about to forget, and that later jobs may hold."""
+        with closing(open_directory(self._states, EARLIER_JOBS, made_with=0o777)) as at:
+            _link_once(self._owner, at, _note_name(path, stamp))
+
+    def delivered_as(self, path: bytes, stamp: Stamp, user: str) -> bytes | None:
+        """The pieces of a version with that size and time, if another of the user's jobs has delivered one."""
+        with self._reading:
+            for entry, author in self._entries_of_others(path):
+                if (entry.state, entry.stamp, author.user) == ("named", stamp, user):
+                    return entry.pieces
+        return None
+
     def was_taken_over(self, path: bytes, stamp: Stamp) -> bool:
         """Whether another job has been let replace that version. Some file systems keep only whole seconds."""
         size_bytes, mtime_ns = stamp

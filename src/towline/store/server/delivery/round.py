@@ -127,9 +127,8 @@ class DeliveryRound:
         async def prepare_together(matches: Sequence[Match]) -> None:
             drafts.extend(await self._draft_small_files(matches))
 
-        await for_each(
-            batches(list(filter(self._is_small_and_new, batch)), _FILES_PER_TRIP), prepare_together, _FILES_AT_ONCE
-        )
+        small = [each for each in batch if self._is_small_and_new(each) and not await self._judge.is_as_given(each)]
+        await for_each(batches(small, _FILES_PER_TRIP), prepare_together, _FILES_AT_ONCE)
         done = {draft.entry.path for draft in drafts}
         await for_each((match for match in batch if match.path not in done), prepare, _FILES_AT_ONCE)
         if entries := present + await self._install(drafts):
