@@ -1,10 +1,15 @@
 # A delivered link leaves a needless `.yours`
 
-Open. Nothing is lost, and `run` names the copy.
+Found by earlier testing, and listed as a known issue of `1d6c495b`.
 
-A job makes `out/hist` and the link `out/latest`, under `towline run --deliver out:SITE:$PWD`. At the end `out/latest` is the link, and `out/latest.yours` is a second copy of `hist`.
+**How it showed.** Under `run --deliver out:SITE:$PWD`, the link `out/latest` left a second copy of its target as `out/latest.yours`.
 
-A link is delivered as the file that it leads to. The write-back then wants the link itself at that name, and takes the file for the user's.
-A fix must show that the file equals the link's target before removing it, since the user may have changed it.
+**Cause.** A link is delivered as the file that it leads to. The write-back wanted the link at that name, and took the file for the user's.
 
-**Test.** `tests/known_issues/test_delivery.py`.
+**Fix.** At a delivery's place, a file that equals the link's target gives way to the link. One that differs is still set aside. A link to a
+folder is not covered.
+
+**Cost.** That file is read once.
+
+**Test.** `tests/client/test_marks.py`: `test_a_links_delivered_copy_is_set_aside_only_if_it_was_changed`.
+`tests/end_to_end/test_delivered_names.py`.

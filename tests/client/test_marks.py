@@ -209,3 +209,13 @@ async def test_a_leg_replaces_the_files_that_an_earlier_release_has_fetched_of_t
     await fetch(await played(top, "", "echo 1 > restart", name="1 1.0 in"), top / "out")
     leg, known = await played(top, "", "echo 22 > restart", name="2 3.0 in"), {"1": "1 1.0 in"}
     assert await fetch(leg, top / "out", part={"earlier_legs": ["1"]}, identities=known, deployment="new/") == []
+
+
+@pytest.mark.parametrize("text", ["rain", "snow"])
+async def test_a_links_delivered_copy_is_set_aside_only_if_it_was_changed(top, text):
+    job = await played(top, "", "echo rain > hist; ln -s hist latest")
+    shell(job.directory, f"echo {text} > latest")
+    await fetch(job, mirrors=True, part={"delivered": {bytes(job.directory): Patterns(["*"])}})
+    assert files_in(job.directory) == {"hist": "rain", "latest": "-> hist"} | (
+        {"latest.yours": text} if text == "snow" else {}
+    )

@@ -4,7 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from tests.store.test_delivery import site  # noqa: F401
-from tests.store.test_delivery_meddling import deliver_and_drop
+from tests.store.test_delivery_meddling import deliver_and_drop, read
+from towline.store.tree import History, Lineage, SubmitterPaths, Tree, Write
 
 # ruff: noqa: F811
 
@@ -45,3 +46,16 @@ async def test_a_later_legs_mode_reaches_only_its_own_users_file(site, user, rou
     for file in [old] * rounds_before + [replace(old, mode=0o400)]:
         await site.deliver([file], owner="leg", given=[old], user=user)
     assert (site.there / "a.nc").stat().st_mode & 0o777 == (0o400 if user == "ann" else old.mode)
+
+
+@pytest.mark.parametrize("obstacle", ["", "edited", "unrelated", "older", "others"])
+async def test_a_leg_makes_anew_only_a_file_that_its_own_chain_has_delivered_and_removed(site, obstacle):
+    old = await deliver_and_drop(site, "a.nc", b"first", closes=True, user="bob" if obstacle == "others" else "ann")
+    if obstacle == "edited":
+        (site.there / "a.nc").write_bytes(b"yours")
+    inputs = Tree([await site.file("leg", b"2")], SubmitterPaths(b"/in", b"/in"), given=[0])
+    inputs.had, inputs.lineage = [2] if obstacle == "unrelated" else [1, 2], Lineage(2**62 * (obstacle == "older"))
+    inputs.history = {b"/in/a.nc": History(None, [Write(2, 1, is_removal=True)], 1)}
+    await site.deliver([await site.file("a.nc", b"again")], owner="leg", job="3", given=inputs)
+    assert (site.arrived() == {"a.nc": b"again"}) == (not obstacle)
+    assert obstacle == "edited" or await read(site, old) == b"first"

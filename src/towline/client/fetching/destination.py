@@ -156,6 +156,8 @@ async def write_job(
             planner, plan = await asyncio.to_thread(planning)
             if await following.recognise_dropped(planner, plan, contents):
                 planner, plan = await asyncio.to_thread(planning)
+            if await following.recognise_delivered_links(planner, plan, contents, part.delivered):
+                planner, plan = await asyncio.to_thread(planning)
             if not await _is_borne_out(planner, plan, contents):
                 continue
             if chosen := await settle_conflicts(planner, plan, contents, fetch.on_conflict):

@@ -8,12 +8,15 @@ import os
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from towline.client.fetching.contents import Contents, fingerprint
 from towline.client.fetching.plan import Plan, Planner
-from towline.client.fetching.record import Descent, Record
+from towline.client.fetching.record import Descent, Record, Written, is_as
 from towline.client.fetching.view import NO_INODE, Item, Items
 from towline.store.in_place import is_in_place
-from towline.store.tree import Directory, File, parents_of
+from towline.store.times import mtime_of
+from towline.store.tree import Directory, File, Symlink, parents_of
 from towline.store.tree_patterns import Patterns
 
 
@@ -104,3 +107,32 @@ async def recognise_dropped(planner: Planner, plan: Plan, contents: Contents) ->
         if looks_alike and all(is_in_place(e.chunk) for e in file.extents) and await contents.begins_with(real, file):
             written.entry, written.fingerprint, has_changed = file, fingerprint(real, file, is_fresh=True), True
     return has_changed
+
+
+async def recognise_delivered_links(
+    planner: Planner, plan: Plan, contents: Contents, places: Mapping[bytes, Patterns]
+) -> bool:
+    """A link is delivered as its target. If that copy is unchanged, it is not the user's, and gives way to the link.
+
+    Returns whether the record has changed.
+    """
+    has_changed = False
+    for real in delivered((link.path for link in plan.links), places):
+        file, status = _file_behind(real, planner.wanted), plan.found[real]
+        if not (file and status and is_as(file, mtime_of(status), status, real)) or planner.known(real, status):
+            continue
+        if await contents.begins_with(real, copy := replace(file, path=real)):
+            written = planner.record.written[real] = Written(copy, planner.job, mtime_of(status))
+            written.fingerprint, written.ctime_ns = fingerprint(real, copy, is_fresh=True), status.st_ctime_ns
+            written.deployment, has_changed = planner.descent.deployment, True
+    return has_changed
+
+
+def _file_behind(real: bytes, items: Items) -> File | None:
+    seen = set()
+    while real not in seen and (item := items.get(real)):
+        if not isinstance(item.entry, Symlink):
+            return item.entry if isinstance(item.entry, File) else None
+        seen.add(real)
+        real = os.path.normpath(os.path.join(os.path.dirname(real), item.entry.target))
+    return None

@@ -55,7 +55,7 @@ class CountedFiles:
     def __init__(self, roots: Sequence[Stored], reader: Reader, memory: Memory, room: asyncio.Semaphore) -> None:
         """`room` bounds the pieces that are in memory."""
         self._reader, self.room = reader, room
-        self._given: asyncio.Future[tuple[Namespace, set[bytes]]] | None = None
+        self._given: asyncio.Future[tuple[Tree, Namespace, set[bytes]]] | None = None
         self._chunks: OrderedDict[str, asyncio.Future[Data]] = OrderedDict()
         self.pages, self.named = memory.pages, NamedPieces(roots, self._reader, memory.summaries)
 
@@ -67,15 +67,26 @@ class CountedFiles:
         self.pages.forget()
         return await asyncio.to_thread(decode_tree, payload), snapshot.in_use or []
 
-    async def input_at(self, inputs: Stored, path: bytes) -> Input | None:
-        """The file that the job started with under this name."""
-
-        async def read() -> tuple[Namespace, set[bytes]]:
+    async def _read_inputs(self, inputs: Stored) -> tuple[Tree, Namespace, set[bytes]]:
+        async def read() -> tuple[Tree, Namespace, set[bytes]]:
             tree = await read_tree(self._reader, inputs.root)
-            return await asyncio.to_thread(lambda: (Namespace(tree), {tree.entries[at].path for at in tree.given}))
+            return await asyncio.to_thread(
+                lambda: (tree, Namespace(tree), {tree.entries[at].path for at in tree.given})
+            )
 
         self._given = self._given or asyncio.ensure_future(read())
-        files, given = await asyncio.shield(self._given)
+        return await asyncio.shield(self._given)
+
+    async def was_removed(self, inputs: Stored, path: bytes, writer: int, written_ns: int) -> bool:
+        """Whether this job's chain has had that job's file, and has removed it. Another deployment may use its id."""
+        tree, files, _ = await self._read_inputs(inputs)
+        history = tree.history.get(files.resolve(files.directory + b"/" + path))
+        is_since = tree.lineage is not None and written_ns >= tree.lineage.submitted_ns
+        return bool(history and history.writes[-1].is_removal) and writer in tree.had and is_since
+
+    async def input_at(self, inputs: Stored, path: bytes) -> Input | None:
+        """The file that the job started with under this name."""
+        _, files, given = await self._read_inputs(inputs)
         found = files.entries.get(real := files.resolve(files.directory + b"/" + path))
         return Input(found, found.path in given, real) if isinstance(found, File) else None
 

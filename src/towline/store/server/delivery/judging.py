@@ -232,6 +232,20 @@ class Judge:
         is_same = mark_of(given.file.size_bytes, given.file.extents) == match.mark
         return is_same or await self._counted.copy(given.file) == pieces
 
+    async def _take_over_removed(self, path: bytes, status: os.stat_result) -> Found:
+        """A job may make anew a file that one earlier job of its chain has delivered, and another has removed."""
+        order, stamp = self._order, (status.st_size, status.st_mtime_ns)
+        if order.inputs and order.given:
+            for job, entry in (await in_thread(self._neighbours.entries_from, path, 1, order.target.user)).items():
+                if (
+                    entry.is_own
+                    and await self._counted.was_removed(order.inputs, path, job, entry.changed_ns)
+                    and (held := await in_thread(self._destination.holds, path, entry.pieces))
+                ):
+                    await in_thread(self._neighbours.take_over, path, entry.pieces, stamp)
+                    return Found(entry.pieces, held, is_sealed=True)
+        raise in_the_way()
+
     async def _take_over(self, path: bytes, status: os.stat_result) -> Found:
         """A job may replace the very file that it started with, if that came from its own user's jobs.
 
@@ -241,7 +255,7 @@ class Judge:
         order, destination = self._order, self._destination
         given = await self._counted.input_at(order.inputs, path) if order.inputs else None
         if not given:
-            raise in_the_way()
+            return await self._take_over_removed(path, status)
         is_from_job = await self._is_from_job(path)
         if not order.given and await in_thread(real_path, given.submitted_from) != destination.place_of(path):
             raise in_the_way()
