@@ -53,7 +53,7 @@ times and, in two seeds of three, also within moments of a commit, a step of a c
 | When | It is a breach if |
 |---|---|
 | An event changes a job | It takes a step that the states do not allow, or leaves a record that contradicts itself. The leader's checks on a job run in a random order. |
-| A commit | An end or a checkpoint is undone. Something counts while it is not whole at two sites, or is of an older epoch. A gang is placed in part, skips a checkpoint, or follows one that still has a lease. A copy is struck off at a site where no fault has destroyed data. |
+| A commit | An end or a checkpoint is undone. Something counts while it is not whole at two sites, or is of an older epoch. A gang is placed in part, skips a checkpoint, or follows one that still has a lease. A copy is struck off at a site where no fault has destroyed a chunk of it. |
 | A cut is reported | An image is missing, lacks a page, or is of a failed rank. A message that was sent is neither received nor in flight. A file or stdout disagrees with memory. Its parts are of different instants, or lie at a site that it does not name. |
 | Ranks start | A node is not ready, or has no lease. Their memory, messages, files or stdout differ from the checkpoint that counts. |
 | A lease, or a rank's step | Its epoch is not the newest, or another gang of the job has a lease or has run since. |

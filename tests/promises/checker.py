@@ -6,9 +6,11 @@ import re
 from collections import defaultdict
 from typing import NamedTuple
 
+from tests.promises.blows import signals_s, spans_of_blows
 from tests.promises.coupled_rules import coupled_breaches
 from tests.promises.delivering_rules import delivering_breaches, is_delivering
 from tests.promises.drifting_rules import drifting_breaches
+from tests.promises.refusal_rules import false_errors
 from tests.promises.steering_rules import steering_breaches
 from tests.promises.workload import digest, own_input
 
@@ -29,7 +31,7 @@ def judge(record):
     for submission in record.all("submitting"):
         job = JobRules(record, submission)
         rules = job.never_lost, job.ends_rightly, job.epochs_are_unique, job.whole_gangs, job.never_split, job.messages
-        rules += job.durable, job.resumes_from_newest, job.right_output, job.right_so_far
+        rules += job.placed_whole, job.durable, job.resumes_from_newest, job.right_output, job.right_so_far
         for rule in (*rules, *(functools.partial(each, record, submission) for each in _USERS_RULES)):
             firsts = {}
             for promise, text in rule():
@@ -39,8 +41,7 @@ def judge(record):
 
 
 def _the_rest(record):
-    for text in {f"{error.what} raised {error.text}" for error in record.all("error") if not error.documented}:
-        yield f"the client's {text}"
+    yield from false_errors(record)
     for each in record.all("outlasted"):
         if each.stuck_users:
             yield f"users {each.stuck_users} got nowhere until {each.at_s:.1f}, for the one fault {each.fault}"
@@ -130,7 +131,7 @@ class JobRules:
             yield 1, f"it is still {state} long after the last fault: {reason}"
         if state == "cancelled" and not self.record.all("cancelling", self.name):
             yield 1, "it is cancelled, but nobody asked for that"
-        if state == "failed" and not (reason and (self._noted("f") or self._lost_its_source())):
+        if state == "failed" and not self._explains(reason or ""):
             yield 1, f"it failed through no fault of its own: {reason}"
         if state == "completed" and self.submission.fail_at_step >= 0:
             yield 1, "it completed, although a rank exits with 3"
@@ -144,31 +145,62 @@ class JobRules:
         for process in self._noted("w"):
             yield 0, f"{process} saw a promise broken, at line {process.notes[-1].peer} of its source"
 
-    def _lost_its_source(self):
+    def _explains(self, reason):
+        """Whether it names what really befell the job: a planned exit, or the end of the job that it needs."""
+        if reason and self._noted("f") and (self.last.get("exit_status") or "exited with status 3" in reason):
+            return True
         ends = self.record.all("status", self.source)[-1:] if self.source else []
-        return any(end.status["state"] in ("failed", "cancelled") for end in ends)
+        return any(
+            end.status["state"] in ("failed", "cancelled") and end.status["id"] in re.findall(r"\d+", reason)
+            for end in ends
+        )
 
     def _noted(self, kind):
         return [process for process in self.processes if any(note.kind == kind for note in process.notes)]
 
+    def placed_whole(self):
+        for incarnation in (each for seen in self.seen for each in seen.status["incarnations"]):
+            if sum(incarnation["sites"].values()) != self.submission.ranks:
+                yield 2, f"its epoch {incarnation['epoch']} was placed in part: {incarnation['sites']}"
+
     def whole_gangs(self):
-        blows_s = [(event.at_s, event.at_s) for event in self.record.all("cancelling", self.name)]
-        blows_s += [(event.at_s, event.at_s + LAUNCH_S) for event in self.record.all("signalling")]
-        for event in self.record.lab_events:
-            if event.event == "fault" or (event.event == "ended" and event.ending not in ("cancelled", "exited")):
-                blows_s.append((event.at_s, event.at_s + (getattr(event, "duration_s", 0) or 0)))
+        ended = self._noted("e")  # a rank that was cut after its last note makes no other
         for process in self.processes:
             early_s, late_s = process.born_s - LAUNCH_S, process.born_s + LAUNCH_S
             started = {other.rank for other in self.processes if early_s < other.born_s < late_s}
-            struck = any(start_s < late_s and early_s < end_s for start_s, end_s in blows_s)
+            started |= {other.rank for other in ended if process.parent and other.born_s < process.born_s}
             partial = len(started) < self.submission.ranks and late_s < self.record.end_s
             if partial and not (
-                struck or self._was_called_off(process) or self._was_cut_at_once(process, len(started))
+                self._was_struck(process)
+                or self._was_called_off(process)
+                or self._was_cut_at_once(process, len(started))
             ):
                 yield 2, f"{process} started in a gang of only {sorted(started)}"
         for gang in self.gangs:
             if len({process.rank for process in gang}) < len(gang):
                 yield 2, f"messages passed between incarnations: {', '.join(map(str, gang))}"
+
+    def _was_struck(self, process):
+        """Around its start: by a cancel, its own program's failure, or a fault that can reach the job's nodes."""
+        early_s, late_s = process.born_s - LAUNCH_S, process.born_s + LAUNCH_S
+        hosts = self._hosts(process)
+        own_s = [event.at_s for event in self.record.all("cancelling", self.name)]
+        own_s += [note.at_s for each in self.processes for note in each.notes if note.kind == "f"]
+        blows_s = [(at_s, at_s) for at_s in own_s] + list(
+            spans_of_blows(self.record, hosts, reads_stores=bool(process.parent))
+        )
+        blows_s += [(at_s, at_s + LAUNCH_S) for at_s in signals_s(self.record, hosts)]
+        return any(start_s < late_s and early_s < end_s for start_s, end_s in blows_s)
+
+    def _hosts(self, process):
+        """Of every incarnation that it may belong to. None if no status names one."""
+        before = [each.status for each in self.seen if each.at_s < process.born_s]
+        first = _newest(before[-1], "incarnations", "epoch") if before else 0
+        shown = [each.status for each in self.seen if each.unchanged_until_s < process.born_s + LAUNCH_S]
+        placed = [
+            each.get("nodes", ()) for status in shown for each in status["incarnations"] if each["epoch"] >= first
+        ]
+        return {host for nodes in placed if process.host in nodes for host in nodes} or None
 
     def _was_called_off(self, process):
         """Dying young is not enough: it got no message, and its job was placed whole and then stopped."""
@@ -232,14 +264,26 @@ class JobRules:
         for each in self.seen:
             if audit.what != "output" and each.status["state"] in ENDED:
                 return each.unchanged_until_s
-            if audit.what == "checkpoint" and is_delivering(each.status) and not is_delivering(shown[0].status):
-                return each.unchanged_until_s  # its output has counted, and is all that a completed job keeps
+            if (
+                audit.what == "checkpoint"
+                and is_delivering(each.status)
+                and not is_delivering(shown[0].status)
+                and self._has_completed(each)
+            ):
+                return each.unchanged_until_s  # its output is all that a completed job keeps
             is_slimmed = shown and is_delivering(shown[-1].status) and each.at_s > shown[-1].at_s
             if is_slimmed and _root(each.status) != audit.root:  # an output, replaced before the job is shown as ended
                 return each.unchanged_until_s
             if audit.what == "checkpoint" and _newest(each.status) >= _newest(shown[0].status) + kept:
                 return each.unchanged_until_s
         return min(self.removed_s, self.record.all("listed")[-1].asked_s)
+
+    def _has_completed(self, seen):
+        """As the manual defines that, although it is shown only after the delivery. Its output is audited by itself."""
+        later = [each.status for each in self.seen if each.at_s >= seen.at_s]
+        is_final = all(is_delivering(each) or each["state"] == "completed" for each in later)
+        has_exited = self._noted("e") and all(each.born_s < seen.at_s for each in self.processes if each.deliveries())
+        return is_final and has_exited
 
     def _begun_s(self, audit):
         """A time before any site was asked to confirm the root. Two cuts may be on their way at once."""
@@ -261,10 +305,10 @@ class JobRules:
         for audit in self.record.all("audited", self.name):
             if len(audit.sites) < 2 and audit.at_s < self._kept_until_s(audit):
                 since_s = self._begun_s(audit)
-                losses = self.record.all("destroyed")
+                losses = [each for each in self.record.all("destroyed") if _may_share_chunks(each, audit)]
                 excused = {loss.site for loss in losses if since_s < loss.at_s and loss.began_s < audit.at_s}
                 # A site may rely on a check of one lease before it was asked. No root here is large enough for more.
-                rots = self.record.all("rotted")
+                rots = [each for each in self.record.all("rotted") if _may_share_chunks(each, audit)]
                 excused |= {rot.site for rot in rots if since_s - rot.lease_s < rot.at_s and rot.began_s < audit.at_s}
                 if len(excused | {*audit.sites, *audit.unseen}) < 2:
                     text = f"its {audit.what} {audit.root[:8]} counted, but is whole only at {audit.sites}"
@@ -326,6 +370,12 @@ class JobRules:
         for one, other in itertools.product(lived, repeat=2):
             if lived[one][0][other] != lived[other][1][one]:
                 yield 3, f"rank {other} did not get just what rank {one} sent it, in order"
+
+
+def _may_share_chunks(loss, audit):
+    """The loss of a whole disk names none."""
+    lost, needed = getattr(loss, "chunks", None), getattr(audit, "chunks", None)
+    return lost is None or needed is None or not set(lost).isdisjoint(needed)
 
 
 def _by_peer(history, kinds):

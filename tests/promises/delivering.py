@@ -6,6 +6,8 @@ import random
 import shutil
 from dataclasses import replace
 
+from tests.promises.delivering_rules import is_working_file, uncleared
+from tests.promises.record import Record
 from tests.promises.stage import SITES
 from tests.promises.users import ENDED
 from tests.promises.workload import Shape, digest, summary
@@ -21,6 +23,12 @@ def delivering_shapes(seed):
 
 def add_delivering_user(load, users, recorder, name, shapes):
     load.add_user(name, shapes, _User(users, recorder, random.Random(f"{name}{shapes}")).run)
+
+
+def _files_in(destination):
+    while True:
+        with contextlib.suppress(FileNotFoundError):  # it is being cleared up
+            return files_of(destination)
 
 
 class _User:
@@ -42,20 +50,29 @@ class _User:
                 break
             users.pause(0.1)
         if job.state == "completed":
-            result = summary("", files_of(there) | files_of(tape))
+            result = summary("", _files_in(there) | files_of(tape))
             self._recorder.add("delivered", job=key, files=result["files"], orders=result["orders"])
+            if any(map(is_working_file, result["files"])):
+                self._await_clearing(key, there)
             self._read_what_was_taken(key, "order.seen.0")
         for path in tape.iterdir():
             path.rename(there / path.name)
         users.collect(key, remove=True)
         shutil.rmtree(top, ignore_errors=True)
 
+    def _await_clearing(self, name, there):
+        record = Record(self._recorder.directory)
+        while uncleared(record, name, _files_in(there)):
+            self._users.pause(0.5)
+        self._recorder.add("cleared up", job=name)
+
     def _look(self, name, there, tape, seen):
         for path in sorted(there.glob("[ho]*")):
             with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
                 if seen.get(path) != (inode := os.fstat(file.fileno()).st_ino):
                     seen[path] = inode
-                    self._recorder.add("arrived", job=name, file=path.name, digest=digest(file.read()))
+                    data = file.read()
+                    self._recorder.add("arrived", job=name, file=path.name, digest=digest(data), size_bytes=len(data))
             if path.name.startswith("order.seen."):
                 path.rename(tape / path.name)
                 del seen[path]

@@ -127,6 +127,11 @@ class SiteDisks:
             return False
         return all(map(self.holds, _digests(manifest, "manifests")))
 
+    def reached_from(self, root):
+        manifest = self._manifest(root)
+        own = {root, *_digests(msgspec.msgpack.decode(self._read(root)), "pieces"), *_digests(manifest, "chunks")}
+        return own.union(*map(self.reached_from, _digests(manifest, "manifests")))
+
     def printed_bytes(self, root):
         """How much stdout of each rank a snapshot holds, which tells how far the rank had got."""
 
@@ -135,6 +140,12 @@ class SiteDisks:
 
         outputs = [output for part in payload(root)["output"] for output in payload(part)]
         return {output["rank"]: output["stdout"].get("size_bytes", 0) for output in outputs}
+
+
+def chunks_of(root, sites):
+    """All that it reaches, or None if none of these `SiteDisks` has one of its manifests."""
+    with contextlib.suppress(Missing, Unseen):
+        return sorted(SiteDisks([part for site in sites for part in site.parts]).reached_from(root))
 
 
 def _digests(manifest, key):

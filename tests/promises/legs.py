@@ -178,7 +178,9 @@ class _Member:
             with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
                 if self._inodes.get(path) != (inode := os.fstat(file.fileno()).st_ino):
                     self._inodes[path] = inode
-                    self._recorder.add("arrived", job=self._key, file=path.name, digest=digest(file.read()))
+                    data = file.read()
+                    text = data.decode(errors="replace") if path.name == "hist.index" else None
+                    self._recorder.add("arrived", job=self._key, file=path.name, digest=digest(data), text=text)
 
     def _steer(self, leg):
         while True:

@@ -18,16 +18,24 @@ def judge_members(record):
             rules = [leg.is_submitted_once, leg.never_lost]
             if leg.seen:
                 rules += leg.ends_rightly, leg.epochs_are_unique, leg.never_split, leg.messages, leg.durable
+                rules.append(leg.placed_whole)
                 rules += leg.right_output, leg.keeps_what_counted, leg.puts_come_once, leg.delivers, leg.rests_when_held
             for rule in rules:
                 breaches += [Breach(promise, name, text) for promise, text in itertools.islice(rule(), 2)]
     return breaches
 
 
+def has_index_of_uncounted_work(arrivals):
+    """The script only appends whole lines to it."""
+    texts = [each.text for each in arrivals if each.file == "hist.index"]
+    is_torn = any(text.rpartition("\n")[2] for text in texts)
+    return is_torn or not all(later.startswith(earlier) for earlier, later in itertools.pairwise(texts))
+
+
 class _Leg(JobRules):
     def __init__(self, record, member, number):
         facts = {"job": member.legs[number], "at_s": member.at_s, "deliver": True, "fail_at_step": -1, "retries": 0}
-        super().__init__(record, SimpleNamespace(**facts))
+        super().__init__(record, SimpleNamespace(ranks=max(member.widths), **facts))
         self.member, self.number, self.results = member, number, record.all("fetched", self.name)
 
     def is_submitted_once(self):
@@ -91,6 +99,8 @@ class _Leg(JobRules):
         arrivals = Counter((each.file, each.digest) for each in self.record.all("arrived", self.member.job))
         if not self.number and (repeated := sorted(name for (name, _), count in arrivals.items() if count > 1)):
             yield 0, f"these files were delivered more than once: {repeated}"
+        if not self.number and has_index_of_uncounted_work(self.record.all("arrived", self.member.job)):
+            yield 4, "a version of hist.index was delivered while open, or from work that was then rolled back"
         for result in self.results:
             output = result.files | {name: digest(text.encode()) for name, text in result.orders.items()}
             output = {name: each for name, each in output.items() if name.startswith(("hist.", "order.seen."))}

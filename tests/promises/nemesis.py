@@ -16,6 +16,9 @@ from tests.promises.record import now_s, wait_for
 from tests.promises.stage import SITES, TIMING
 from tests.promises.users import ENDED
 from towline.client import Refusal
+from towline.store.api import StoreError
+from towline.store.pack import read_table
+from towline.store.server.blobs import digest_in_name
 
 PHASES = ("launch", "cut", "copy", "restore", "output")
 _LASTING = (
@@ -141,9 +144,8 @@ class Nemesis:
             node = (self._stage.proc / str(found[1].pid) / "ns/net").readlink()
             paths = [path for path in sorted(self._stage.proc.glob("[0-9]*")) if _is_on(path, node)]
             handle = os.open(self._luck.choice(paths), os.O_RDONLY)
-            self._stage.recorder.add(
-                "signalling", job=found[0], command=Path(f"/proc/self/fd/{handle}/cmdline").read_text()
-            )
+            command = Path(f"/proc/self/fd/{handle}/cmdline").read_text()
+            self._stage.recorder.add("signalling", job=found[0], host=found[1].host, command=command)
             try:
                 signal.pidfd_send_signal(handle, number := self._luck.choice([signal.SIGKILL, signal.SIGSTOP]))
                 if number == signal.SIGSTOP:
@@ -248,41 +250,46 @@ class Nemesis:
             return None
         if not all(set(sites) - {site} for sites in users.audit(users.roots(), "audited before a loss")):
             return None
-        began_s = now_s()
+        began_s, chunks = now_s(), None
         if (draw := self._luck.random()) < 0.25:
             label = self._fault("storage_lost", site=site, duration_s=1.0)
         elif draw < 0.5:
-            label = self._damage_chunks(site)
+            label, chunks = "damaged chunks", self._damage_chunks(site)
         else:
             label = self._lose_disk(self._one_of("store", site))
-        self._stage.recorder.add("destroyed", site=site, began_s=began_s)
+        self._stage.recorder.add("destroyed", site=site, began_s=began_s, chunks=chunks)
         self._storage_lost_s = now_s()
         return label
 
     def _damage_chunks(self, site):
-        """Under a running server: some files are deleted, and some get one wrong byte."""
+        """Under a running server: some files are deleted, and some get one wrong byte. Returns their chunks."""
+        hit = []
         with contextlib.suppress(FileNotFoundError):
             for path in sorted(self._lab.home.glob(f"sites/{site}/store-*/chunks/*/*")):
-                if (draw := self._luck.random()) < 0.1:
+                if (draw := self._luck.random()) < 0.2:
+                    hit.append(_chunks_in(path))
+                if draw < 0.1:
                     path.unlink()
                 elif draw < 0.2:
                     with path.open("r+b") as file:
                         os.pwrite(file.fileno(), bytes(255 - byte for byte in file.read(1)), 0)
-        return "damaged chunks"
+        return _all_of(hit)
 
     def rot(self, site):
         """Under running servers, bits flip anywhere in files and packs, whose sizes and times stay."""
-        users, began_s = self._stage.users, now_s()
+        users, began_s, hit = self._stage.users, now_s(), []
         if not all(set(sites) - {site} for sites in users.audit(users.roots(), "audited before a loss")):
             return
         for path in sorted(self._lab.home.glob(f"sites/{site}/store-*/chunks/*/*")):
             with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
                 before = os.fstat(file.fileno())
                 if before.st_size and self._luck.random() < 0.3:
+                    hit.append(_chunks_in(path))
                     offset = self._luck.randrange(before.st_size)
                     os.pwrite(file.fileno(), bytes(1 ^ byte for byte in os.pread(file.fileno(), 1, offset)), offset)
                     os.utime(file.fileno(), ns=(before.st_atime_ns, before.st_mtime_ns))
-        self._stage.recorder.add("rotted", site=site, began_s=began_s, lease_s=self._timing.lease_s)
+        facts = {"site": site, "chunks": _all_of(hit), "began_s": began_s, "lease_s": self._timing.lease_s}
+        self._stage.recorder.add("rotted", **facts)
         self._stage.recorder.add("struck", label="silent rot")
 
     def strike_sparing_stores(self):
@@ -387,6 +394,21 @@ class Nemesis:
             paths = self._lab.home.glob("sites/*/store-*/chunks/*/*")
             return {(path.parts[-5], path.stem) for path in paths if path.suffix != ".pack"}
         return set()
+
+
+def _chunks_in(path):
+    """Those in a store's file. None if it does not say, as a pack that is still being written does not."""
+    if path.suffix != ".pack":
+        return [digest] if (digest := digest_in_name(path.name)) else None
+    with contextlib.suppress(StoreError), path.open("rb") as file:
+        fd = file.fileno()
+        places, _ = read_table(path.name, os.fstat(fd).st_size, lambda at, size_bytes: os.pread(fd, size_bytes, at))
+        return [place.digest for place in places]
+
+
+def _all_of(files):
+    """None stands for any chunk."""
+    return None if None in files else sorted(set().union(*files))
 
 
 def _is_on(process, node):

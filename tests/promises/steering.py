@@ -60,7 +60,7 @@ class _Steering:
             return now_s(), getattr(client, action)([self._users.ids[name]])
 
         asked_s, [job] = self._users.insist(action, name, ask)
-        facts = {"state": job.state, "partial": job.partial, "reason": job.reason}
+        facts = {"state": job.state, "partial": job.partial, "reason": job.reason, "work_lost": job.work_lost}
         self._recorder.add("steered", job=name, action=action, asked_s=asked_s, **facts)
         if job.snapshot and action != "release":
             self._users.peek(name)

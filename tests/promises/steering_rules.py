@@ -50,7 +50,7 @@ def owed_steps(record, answer, processes):
     if not is_saved and any(answer.asked_s - 1 < at_s < arrived_s for at_s in failures_s):
         return {}  # the program failed before the request arrived, and its retry had dropped that work
     was_calm = is_calm(record, answer.asked_s - AFTERMATH_S, answer.at_s)
-    may_lack_room = answer.action == "cancel" and record.all("quota")
+    may_lack_room = answer.action == "cancel" and record.all("quota") and answer.work_lost
     if not promised and (may_lack_room or not was_calm):
         return {}
     alive_s = answer.asked_s - _SLACK_S * was_calm  # a rank may be stopped before it makes another note

@@ -9,7 +9,7 @@ import time
 
 import msgspec
 
-from tests.promises.disks import Missing, Unseen
+from tests.promises.disks import Missing, Unseen, chunks_of
 from tests.promises.record import AGAIN, now_s, wait_for
 from tests.promises.workload import digest, names_in, progress, summary
 from tests.support.scenario import files_of
@@ -56,24 +56,26 @@ class Users:
     def _insist(self, what, job, call):
         while True:
             self.pause(0)
+            asked_s = now_s()
             try:
                 return call()
             except Exception as error:
-                self._record_error(what, job, error)
+                self._record_error(what, job, asked_s, error)
 
-    def _record_error(self, what, job, error):
+    def _record_error(self, what, job, asked_s, error):
         self.pause(0)
         documented = isinstance(error, Refusal | ConnectionError)
-        code = getattr(error, "code", "")
-        self._recorder.add("error", job=job, what=what, code=code, text=repr(error), documented=documented)
+        facts = {"code": getattr(error, "code", ""), "text": repr(error), "documented": documented}
+        self._recorder.add("error", job=job, what=what, asked_s=asked_s, **facts)
         self.pause(0.3)
 
     def _attempt(self, what, job, call):
         """For a call that must not be repeated. Returns what it returns for the client, or None."""
+        asked_s = now_s()
         try:
             return call(self._client)
         except Exception as error:
-            return self._record_error(what, job, error)
+            return self._record_error(what, job, asked_s, error)
 
     def insist(self, what, job, call):
         """Returns what `call` returns for the client, once that works."""
@@ -236,6 +238,8 @@ class Users:
                         printed = disks[sites[0]].printed_bytes(root)
                 facts = {"what": what, "root": root, "sites": sites, "unseen": unseen, "printed": printed}
                 facts["missed"] = {site: disks[site].missed for site in disks if site not in sites + unseen}
+                if len(sites) < 2:
+                    facts["chunks"] = chunks_of(root, disks.values())
                 self._recorder.add(event, job=name, began_s=began_s, **facts)
                 found.append(sites)
             if moves := sum(getattr(part, "moves", 0) for site in disks.values() for part in site.parts):

@@ -8,13 +8,14 @@ from msgspec.structs import replace
 from tests.simulation.breach import require
 from tests.simulation.commits import Commits
 from tests.simulation.ensembles import excuses_failure
+from tests.simulation.faults import LONE_DISK_FAULTS, OBSTACLES_TO_COPIES
 from tests.simulation.program import EMPTY_LOG, Piece, arguments, undisturbed_logs
 from tests.simulation.ranks import COMPUTE_S
 from towline.coordinator.state.records import Job
 from towline.protocol.api import MOVING_BEHIND_FENCES
 from towline.protocol.base import Digest, Incarnation, JobId, Refusal
 from towline.protocol.causes import Failure
-from towline.protocol.jobs import ENDED, JobSpec, JobStatus
+from towline.protocol.jobs import ENDED, CheckpointStatus, JobSpec, JobStatus
 from towline.protocol.stops import DataDestroyed, StepTooLong
 
 if TYPE_CHECKING:
@@ -30,6 +31,7 @@ class Checker:
         self._world, self._stores = world, world.stores
         self._commits = Commits(world)
         self._shown: dict[JobId, Advancement] = {}
+        self._checkpoints: dict[JobId, list[CheckpointStatus]] = {}  # the most that a user has seen
         self._actors: dict[tuple[str, JobId], list[Gang]] = {}  # in the order in which they first acted
 
     @property
@@ -45,10 +47,12 @@ class Checker:
         self._commits.judge(self._world.control.earlier[-1][1], changes)
 
     def _is_current(self, gang: "Gang") -> bool:
-        """Records that a lost disk has set back cannot tell, and leave it to the checks among gangs."""
+        """Records that have forgotten it cannot tell, and leave it to the checks among gangs."""
         incarnation = gang.launch.incarnation
-        require(self._world.lost_a_disk or incarnation.job in self.jobs, f"{incarnation} runs, but is not stored")
-        return self._world.lost_a_disk or self.jobs[incarnation.job].epoch == incarnation.epoch
+        if self._commits.is_forgotten(incarnation):
+            return True
+        require(incarnation.job in self.jobs, f"{incarnation} runs, but is not stored")
+        return self.jobs[incarnation.job].epoch == incarnation.epoch
 
     def leased(self, hosted: "HostedLaunch") -> None:
         gang, incarnation = hosted.gang, hosted.launch.incarnation
@@ -67,9 +71,7 @@ class Checker:
         require(hosted.leased, f"{incarnation} started on {hosted.node.host} with no lease")
         if hosted.begun:
             return
-        hosted.begun, resume = True, gang.launch.resume.root if gang.launch.resume else None
-        if not self._world.lost_a_disk:
-            resume = self._commits.history.resumes[incarnation.job]
+        hosted.begun, resume = True, self._commits.resumes[incarnation]
         saved = self._stores.contents[resume].state if resume else Piece("", [])
         images = {  # a signal may have ended one since
             number: replace(rank, status=None) if rank.status else rank for number, rank in hosted.ranks.items()
@@ -114,12 +116,19 @@ class Checker:
         others = [job for job in self.jobs.values() if job.user != user.identity.name]
         return any(Incarnation(job.id, epoch + 1) not in fenced for job in others for epoch in range(job.epoch))
 
+    def explains(self, user: "User", refusal: Refusal, chunks: list[Digest]) -> bool:
+        """Whether a fault may have caused it. The request needs `chunks`, which a lost commit may have held."""
+        faults = self._world.faults
+        if refusal.code == "lost":
+            return not self._stores.destroyed.keys().isdisjoint(chunks) or faults.is_recent(LONE_DISK_FAULTS)
+        if refusal.code == "storage":
+            return faults.is_recent(OBSTACLES_TO_COPIES)
+        return refusal.code == MOVING_BEHIND_FENCES and self._may_be_read_by_another(user)
+
     def answered(self, user: "User", answer: list[JobId] | Refusal) -> None:
         if isinstance(answer, Refusal):
-            may_be_lost = self._world.lost_a_disk or (user.specs and self._stores.was_damaged(user.specs[0].inputs))
-            excused = answer.code == "storage" or (answer.code == "lost" and may_be_lost)
-            excused = excused or (answer.code == MOVING_BEHIND_FENCES and self._may_be_read_by_another(user))
-            require(excused, f"a sound submission was refused: {answer}")
+            uploads = [spec.inputs for spec in user.specs]
+            require(self.explains(user, answer, uploads), f"a sound submission was refused: {answer}")
         else:
             own = [job.id for job in self.jobs.values() if job.user == user.identity.name]
             require(answer == own and len(own) == len(user.specs), f"{answer} was acknowledged, but {own} is stored")
@@ -140,6 +149,8 @@ class Checker:
             job = self.jobs[status.id]
             require(status.state not in ENDED or status.state == job.outcome, "a user saw an end that is not stored")
             require(job.checkpoints[: len(status.checkpoints)] == status.checkpoints, "a user saw a false checkpoint")
+            shown = self._checkpoints[job.id] = max(self._checkpoints.get(job.id, []), status.checkpoints, key=len)
+            require(job.checkpoints[: len(shown)] == shown, f"job {job.id} has lost a checkpoint that a user saw")
 
     def unfinished(self) -> str | None:
         """What has yet to happen once the faults are over."""

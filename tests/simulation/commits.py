@@ -13,7 +13,7 @@ from towline.coordinator.state.job_states import Exit, Queued
 from towline.coordinator.state.records import Candidate, Copies, Job
 from towline.coordinator.state.story import read_story
 from towline.coordinator.state.tables import Tables, read_meta
-from towline.protocol.base import Digest, JobId
+from towline.protocol.base import Digest, Incarnation, JobId
 from towline.protocol.jobs import JobSpec
 
 if TYPE_CHECKING:
@@ -33,6 +33,7 @@ class History:
     holders: dict[Digest, list[str]] = field(default_factory=dict)
     counted: dict[JobId, list[Digest]] = field(default_factory=dict)  # every checkpoint that has ever counted
     resumes: dict[JobId, Digest | None] = field(default_factory=dict)  # of the newest epoch
+    epochs: dict[Incarnation, None] = field(default_factory=dict)
 
     def copy(self) -> "History":
         return History(**{name: dict(table) for name, table in vars(self).items()})
@@ -56,6 +57,14 @@ class Commits:
         self._world, self._stores = world, world.stores
         self.history = History()
         self._past = {frozenset[tuple[str, bytes]](): History()}  # by the records, to which a lost disk may lead back
+        # No lost disk sets these back.
+        self.resumes: dict[Incarnation, Digest | None] = {}
+        self._given_up: set[tuple[Digest, str]] = set()  # copies, by root and site
+        self._made_room: set[Digest] = set()
+
+    def is_forgotten(self, incarnation: Incarnation) -> bool:
+        """Whether the commit that placed it has been lost with a disk."""
+        return incarnation in self.resumes and incarnation not in self.history.epochs
 
     def judge(self, before: Mapping[str, bytes], changes: Mapping[str, bytes | None]) -> None:
         """Once the changes are in the control store."""
@@ -84,9 +93,12 @@ class Commits:
             elif isinstance(row, JobSpec):
                 history.specs[name] = row
             elif table == "copies":
-                if isinstance(row, Copies):
-                    self._judge_verdict(name, row.sites)
-                history.holders[name] = row.sites if isinstance(row, Copies) else []
+                holders = row.sites if isinstance(row, Copies) else []
+                for site in set(history.holders.get(name, ())).difference(holders):
+                    if row:
+                        self._judge_verdict(name, site, holders)
+                    self._given_up.add((name, site))
+                history.holders[name] = holders
         for job in jobs:
             assert isinstance(job, Job)
             self._judge_change(history.jobs.get(job.id), job, meta.epoch_floor)
@@ -107,11 +119,11 @@ class Commits:
         require((job, tables.specs[name]) == (old, self.history.specs[name]), f"job {name} was archived wrongly")
         require(len(read_story(tables, job)) == job.story_lines, f"job {name} was archived without its story")
 
-    def _judge_verdict(self, root: Digest, holders: list[str]) -> None:
-        for site in set(self.history.holders.get(root, ())).difference(holders):
-            is_excused = self._world.lost_a_disk or any(site in sites for sites in self._stores.destroyed.values())
-            is_excused = is_excused or self._is_spare(root, site, holders)
-            require(is_excused, f"the copy of {root[:6]} at {site} was struck off, though no fault had touched it")
+    def _judge_verdict(self, root: Digest, site: str, holders: list[str]) -> None:
+        """Records that were set back may list a copy that a lost commit had given up."""
+        is_excused = self._stores.was_damaged_at(root, site) or self._is_spare(root, site, holders)
+        is_excused = is_excused or (self._world.lost_a_disk and (root, site) in self._given_up)
+        require(is_excused, f"the copy of {root[:6]} at {site} was struck off, though no fault had touched it")
 
     def _is_spare(self, root: Digest, site: str, holders: list[str]) -> bool:
         """Whether the site has been full, and enough of the remaining holders lack only what a fault has taken."""
@@ -134,9 +146,8 @@ class Commits:
         if old.exit and old.exit.root and job.outcome and job.output != old.exit.root and not job.exit:
             was_destroyed = self._stores.was_damaged(old.exit.root) or self._lost_a_manifest(job)
             require(was_destroyed, f"the last files of job {job.id} were let go")
-        skips = self._world.lost_a_disk and job.epoch > old.epoch
         follows = job.epoch in (old.epoch, max(old.epoch, epoch_floor) + 1)
-        require(follows or skips, f"job {job.id} went from epoch {old.epoch} to {job.epoch}")
+        require(follows, f"job {job.id} went from epoch {old.epoch} to {job.epoch}")
         self._judge_checkpoints(old, job)
         self._judge_candidates(job)
         uncopied = {event.key for event in old.events if event.state == "copying"}
@@ -161,7 +172,9 @@ class Commits:
         self.history.counted[job.id] = counted
         if job.outcome is None:
             for root in set(counted[-2:]).difference(checkpoint.root for checkpoint in job.kept):
-                made_room = root != counted[-1] and self._stores.was_full() and self._is_durable(counted[-1])
+                if root != counted[-1] and self._stores.was_full_since(root):
+                    self._made_room.add(root)
+                made_room = root != counted[-1] and root in self._made_room and self._is_durable(counted[-1])
                 let_go = not (made_room or self._stores.was_destroyed(root))
                 require(not let_go, f"job {job.id} let one of its newest two checkpoints go")
 
@@ -179,8 +192,8 @@ class Commits:
 
     def _judge_new_epoch(self, job: Job) -> None:
         assert job.incarnation
-        for gang in self._world.gangs if not self._world.lost_a_disk else ():  # else judged when it gets its lease
-            if gang.launch.incarnation.job == job.id:
+        for gang in self._world.gangs:  # one that is forgotten is judged when the new one gets its lease
+            if gang.launch.incarnation.job == job.id and not self.is_forgotten(gang.launch.incarnation):
                 require(not gang.leased, f"epoch {job.epoch} was stored while {gang.launch.incarnation} had a lease")
         ranks = sorted(rank for node in job.incarnation.nodes for rank in node.ranks)
         require(ranks == list(range(self.history.specs[job.id].ranks)), f"job {job.id} was placed in part")
@@ -194,9 +207,10 @@ class Commits:
         skipped = counted[counted.index(job.incarnation.resume) + 1 :] if job.incarnation.resume else counted
         for root in skipped:
             # One older than the newest two may have been deleted before those were destroyed.
-            may_be_kept = root in counted[-1 if self._stores.was_full() else -2 :]
+            may_be_kept = root in counted[-1 if root in self._made_room else -2 :]
             require(not may_be_kept or self._stores.was_destroyed(root), f"job {job.id} skipped a checkpoint")
-        self.history.resumes[job.id] = job.incarnation.resume
+        self.history.resumes[job.id] = self.resumes[job.incarnation.id] = job.incarnation.resume
+        self.history.epochs[job.incarnation.id] = None
 
     def _is_durable(self, root: Digest) -> bool:
         """Or it was, as far as the coordinator could know."""

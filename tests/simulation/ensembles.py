@@ -23,6 +23,7 @@ if TYPE_CHECKING:
 
 async def run_ensemble(world: "World", user: "User", store: StoreClient, parent: JobId) -> None:
     spec = user.specs[user.jobs.index(parent)]
+    needed = [spec.inputs]  # chunks
 
     async def insist(request: api.Request, reply: Any = list[JobId]) -> Any:
         """None if a fault has caused a refusal."""
@@ -30,7 +31,10 @@ async def run_ensemble(world: "World", user: "User", store: StoreClient, parent:
             with contextlib.suppress(TimeoutError):
                 if not isinstance(answer := await user.ask(request, reply), Refusal):
                     return answer
-                is_excused = answer.code in ("gone", "lost", "storage", api.MOVING_BEHIND_FENCES)
+                puts = [event.files for event in world.checker.jobs[parent].events if event.files]
+                is_excused = world.checker.explains(user, answer, needed + puts)
+                if answer.code == "gone" and isinstance(request, api.Branch):
+                    is_excused = request.root not in [each.root for each in world.checker.jobs[parent].kept]
                 return require(is_excused, f"a sound request was refused: {answer}")
 
     plan = await insist(api.BeginUpload(key=(key := f"branch {parent}")), api.UploadPlan)
@@ -43,11 +47,12 @@ async def run_ensemble(world: "World", user: "User", store: StoreClient, parent:
         for number in (1, 2):
             files = await writer.put_manifest(f"{key} {number}".encode())
             request.members.append(api.BranchMember(number=number, files=files, what="namelist"))
-        await writer.put_manifest(b"", (), request.trees)
+        needed += [*request.trees, await writer.put_manifest(b"", (), request.trees)]
         await writer.sync()
         while not members and (status := (await insist(api.GetJobs(ids=[parent]), list[JobStatus]))[0]):
             if status.checkpoint:
                 request.root = status.checkpoint.root
+                needed += world.stores.contents[request.root].chunks
                 members = await insist(request) or []
             if status.checkpoint or status.state in ENDED:
                 break

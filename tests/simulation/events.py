@@ -51,8 +51,10 @@ class Puts:
 
 def signal_ranks(hosted: "HostedLaunch", number: int) -> bool:
     live = {rank: each for rank, each in hosted.ranks.items() if rank in hosted.own_ranks and each.status is None}
+    job = hosted.world.checker.jobs.get(hosted.gang.job)
+    has_forgotten = hosted.world.lost_a_disk and not (job and job.has_gone_back)  # see lost-disk-lets-signal-come-early
     for rank, process in live.items():
-        require(process.steps >= HANDLER_STEP or hosted.world.lost_a_disk, f"rank {rank} had no handler for a signal")
+        require(process.steps >= HANDLER_STEP or has_forgotten, f"rank {rank} had no handler for a signal")
         hosted.world.events.came(hosted, rank, (str(number), process.steps))
     return bool(live)
 
@@ -79,14 +81,14 @@ class EventChecker:
         notes = hosted.events[rank] = [*hosted.events.get(rank, ()), note]
         earlier = self._longest[job].get(rank, [])
         agree = notes[: len(earlier)] == earlier[: len(notes)]
-        require(agree or self._world.lost_a_disk, f"job {job} got {earlier}, and after a restart {notes}")
+        require(agree, f"job {job} got {earlier}, and after a restart {notes}")
         self._longest[job][rank] = max(notes, earlier, key=len)
 
     def judge(self, job: Job) -> None:
-        """Of one that has completed. After a lost disk, what no user was promised may have been forgotten."""
+        """Of one that has completed."""
         notes = self._world.stores.contents[job.output or ""].state.events
         start = self._world.stores.contents[job.branch_point.checkpoint.root].state.events if job.branch_point else {}
-        same = notes == start | self._longest[job.id] or self._world.lost_a_disk
+        same = notes == start | self._longest[job.id]
         require(same, f"job {job.id} once had the events {self._longest[job.id]}, but its output has {notes}")
         notes = {rank: each[len(start.get(rank, ())) :] for rank, each in notes.items()}  # without a parent's
         puts = [key for key, _ in notes.get(PUTS, ())]

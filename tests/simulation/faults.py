@@ -21,7 +21,8 @@ if TYPE_CHECKING:
     from tests.simulation.world import World
 
 MAX_RANKS_KILLED = 2
-_LONE_DISK_FAULTS = ["coordinator_disk_lost", "coordinator_disk_lost", "coordinator_disk_damaged"]
+LONE_DISK_FAULTS = ["coordinator_disk_lost", "coordinator_disk_lost", "coordinator_disk_damaged"]
+OBSTACLES_TO_COPIES = ["stor", "site_", "link_cut", "connections_break", *LONE_DISK_FAULTS]
 
 
 class Faults:
@@ -31,6 +32,7 @@ class Faults:
         self.count = self._ranks_killed = 0
         self._admin = Admin(world)
         self._chosen: list[str] = []
+        self._ends_s: dict[str, float] = {}  # by kind
         self._ambush_rate = 0.0
         self._aim: Host | None = None
         self.kinds: dict[str, Callable[[str, float], None]] = {
@@ -78,7 +80,7 @@ class Faults:
         """Each seed leaves some kinds out, so that the others get to interact more often."""
         draw = self._draw
         self._chosen = draw.sample(list(self.kinds), draw.randint(2, len(self.kinds)))
-        self._chosen += _LONE_DISK_FAULTS * (len(self._chosen) // 12 + 1) * self._world.may_lose_disk
+        self._chosen += LONE_DISK_FAULTS * (len(self._chosen) // 12 + 1) * self._world.may_lose_disk
         self._ambush_rate = draw.choice([0.0, 0.01, 0.04])
         for _ in range(draw.randint(2, 24)):
             self._kernel.nature.after(draw.uniform(0, for_s), self.strike, draw.choice(self._chosen))
@@ -103,7 +105,16 @@ class Faults:
             site = self._draw.choice(list(self._world.stores.servers))
         self._kernel.note("FAULT", f"{kind} at {site} for {for_s:.1f} s")
         self.count += 1
+        end_s = self._kernel.now_s + (3 * (for_s + 3.0) if kind == "site_flaps" else for_s)
+        self._ends_s[kind] = max(end_s, self._ends_s.get(kind, 0.0))
         self.kinds[kind](site, for_s)
+
+    def is_recent(self, prefixes: list[str]) -> bool:
+        """Whether a fault of such a kind may still be felt. Any later one may have put off the news of it."""
+        if not any(kind.startswith(tuple(prefixes)) for kind in self._ends_s):
+            return False
+        ends_s = [at_s for kind, at_s in self._ends_s.items() if kind.startswith(("coord", *OBSTACLES_TO_COPIES))]
+        return self._kernel.now_s < max(ends_s) + 3 * self._world.deployment.timing.patience_s
 
     def _crash_coordinator(self, site: str, for_s: float) -> None:
         for replica in self._world.replicas:

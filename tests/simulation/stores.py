@@ -150,9 +150,13 @@ class Stores:
         times_s = (self.destroyed_at_s.get((chunk, site), -math.inf) for chunk in self.missing(root, [site]))
         return all(at_s > checked_since_s for at_s in times_s)
 
-    def was_full(self) -> bool:
-        """Only then may a job's older checkpoint be given up."""
-        return any(server.disk.full_until_s for each in self.servers.values() for server in each)
+    def was_full_since(self, root: Digest) -> bool:
+        """Only then may a job's older checkpoint be given up. The news of more room may take `patience_s`."""
+        since_s = max(0.0, self._archive.first_written_s[root] - self._world.deployment.timing.patience_s)
+        return any(server.disk.full_until_s > since_s for each in self.servers.values() for server in each)
+
+    def was_damaged_at(self, root: Digest, site: str) -> bool:
+        return any(site in self.destroyed.get(chunk, ()) for chunk in self.contents[root].chunks)
 
     def was_damaged(self, root: Digest) -> bool:
         return not self.destroyed.keys().isdisjoint(self.contents[root].chunks)

@@ -256,7 +256,9 @@ class Lifecycle:
             case plans.PrepareJob():
                 self.incarnations.early.prepare(job, plan)
             case plans.CutJob() if not plan.stay_parked and (
-                self.user_events.holds_ranks(job) or self.pace.holds_ranks(job)
+                self.user_events.holds_ranks(job)
+                or self.pace.holds_ranks(job)
+                or (job.held_by and job.wanted_cut and job.is_parked(context.tables.specs[job.id]))
             ):
                 context.tell(news.CutFailed(job=job.id, request=plan.request))
             case plans.CutJob():

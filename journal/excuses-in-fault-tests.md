@@ -1,0 +1,49 @@
+# The excuses in the fault tests
+
+A reader listed 35 places at 1d6c495b where a fault test excuses something, and judged many wider than the promises. Two aims pull against each other. An excuse should
+hold only for a fault that touched that very job, root or site. And no check may fail by chance on a loaded machine, where a lease can lapse with no fault at all.
+So the checker of real processes now compares facts, and rules that need a calm machine were narrowed in the simulation, which has no load.
+
+`tests/promises/test_excuses.py` and `tests/coordinator/test_simulation_excuses.py` show on doctored records that the narrowed checks can fail.
+
+| Id | The excuse | Outcome |
+|---|---|---|
+| D1 | Anything may stay in `.towline-delivery` after a slow end. | Narrowed, and [the product is fixed](bugs/held-up-delivery-is-never-cleared-up.md): the clearing up must still come. Pieces may stay only while an output that was never slimmed may name them. No fault is required, since load can take `patience_s`. |
+| D2 | A checkpoint needs no second copy once the output counts. | Narrowed to a job that has completed as the promises define it: a rank has noted its end, none starts afterwards, and it is never again shown as anything but delivering or completed. The product does drop its checkpoints then. |
+| D5 | Only the last `hist.index` is compared. | Each version must have whole lines, and extend the one before. Its content is the same in every life, so an uncounted version that is never overtaken still passes. |
+| D6 | Arrivals are compared only for `order.*`, and for fetched jobs. | For every job, no life that begins after a file's arrival may write it again. Until a cancel, a `hist.*` must have whole records and at most two versions. |
+| D8 | Every refusal is tried again. | `refusal_rules.py` checks against the record those that state a fact: no such job, key in use, withdrawn, not ended, no checkpoint, no such file, lost. "Not now" needs no fault. Any other code needs an earlier one. |
+| D9, D10 | Any damage or rot at a site excuses any root there. | The nemesis records the chunks in each file that it hits, and the auditor those of the root. They must meet. The loss of a whole disk, or a hit on an unfinished pack, still excuses each root that was on its way. |
+| D11 | A site that the auditor cannot read counts as whole. | Unchanged. It arises only on separate machines, which were not at hand. The audit at rest has no such excuse. |
+| D12 | With a quota, one checkpoint is enough. | Unchanged. It matters only to an audit that comes after the next checkpoint, and a sampled disk cannot show that the quota was never near. D31 checks the rule. |
+| D13 | Any fault anywhere excuses part of a gang. | Narrowed to the incarnation's own nodes, pilots and agents, to coordinators and links, and to stores for a restore. That still covers 69% of starts in these campaigns, down from 78%. So a new rule has no excuse at all: each incarnation is placed whole. Two cases that other faults used to hide are now allowed: the program's own failure, and ranks that had already ended. |
+| D15 | A gang is live only until its last message. | Unchanged. A rank may compute until its next call, and each step of these programs needs a message. |
+| D18 | After a planned failure, any reason passes. | The job must show an exit status, or name the job that it needed. |
+| D21 | Legs are not judged for gangs or resumes. | They must be placed whole. Their steps have several widths, so starts cannot be counted. `keeps_what_counted` already judges their resumes. |
+| D22 | A first signal is owed only after 21 calm seconds. | Unchanged. No promise gives a time, and a shorter one would fail under load. |
+| D23 | `hold` and `cancel` owe nothing near a fault, or under a quota. | Under a quota, a cancel is excused only if it says `work_lost`. The rest stays: a fault can delay the request until the pilot has gone, and the job then rightly ends from the queue. |
+| D26 | A lost coordinator's disk turns eight checks off. | The resumed checkpoint, the order of epochs and both rules on an event's point have no excuse now. That on handlers found [a bug](bugs/lost-disk-lets-signal-come-early.md), and excuses just that. The two on leases excuse only an incarnation whose own commit was lost, and that on copies only one that a commit had given up. New: a checkpoint that a user saw stays listed. |
+| D27 | Spared chunks may stay once a manifest has vanished. | Unchanged, and [the bug stays open](bugs/missing-last-files-keep-garbage.md). A stricter check would fail on it. No new fix was tried. |
+| D28 | `storage`, `gone` and `lost` always pass. | `storage` needs a fault of stores, links or a coordinator's disk, and ends three times `patience_s` after the last fault of those or of a coordinator. `lost` needs damage to what the request needs, or such a lost disk. `gone` needs the checkpoint to be gone. |
+| D30 | A copy may be struck off at any damaged site. | A chunk of that root must have been destroyed at that site. |
+| D31 | Once a store has been full, the older checkpoint may go. | Only if one has been full since `patience_s` before it was written. It may be skipped only if it went for that reason. |
+| D17, D19, D20, D25 | A daemon's exit on a full disk; a spoiled dataset; a refused put; a chunk that moved. | Not worked on. They were judged slightly wider, or outside the promises. |
+| The others | | They were judged no wider than the promises, or lie outside these checkers. |
+
+A second reader found two more.
+
+| The excuse | Outcome |
+|---|---|
+| The delivery crash test allows a second arrival wherever the ledger lacks the naming. | It names the five calls for a crash, and none for a full disk. That showed [a bug](bugs/full-disk-repeats-a-delivered-file.md). |
+| A file may come twice after any store's crash, and `earlier-jobs` may always stay. | The store must be at the delivering site. `earlier-jobs` needs a rerun, or destroyed disks at two sites during the job, since a missing checkpoint seals as a loan does. |
+
+## How it was checked
+
+The new checker was replayed on 28 records, made on a machine with about twice as much work as cores: 428 faults, 436 jobs, 3,252 processes and 2,247 audits.
+No narrowed rule raised an alarm. One job failed because the code was rebuilt under its lab. The excuses were seldom needed, by one launch, 16 audits and about 30 errors, so their soundness rests mostly on reading.
+
+About 700 seeds of the simulation ran beside CI's own, 400 of them of the kind that loses a coordinator's disk. They found the bug under D26, and [one](bugs/failing-store-passes-for-full.md) that the old checker would have seen too.
+The rules for legs were tried only on doctored records, and `benchmarks.final_check` was not run.
+
+A first form of D1 demanded that every piece goes. Reading showed it unsound: an output that was not slimmed still names some.
+The simulation's seed 23, with four events, met a flaw of the harness: it warned the proxy of a node that had none yet.
