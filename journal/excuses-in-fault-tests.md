@@ -42,7 +42,8 @@ A second reader found two more.
 The new checker was replayed on 28 records, made on a machine with about twice as much work as cores: 428 faults, 436 jobs, 3,252 processes and 2,247 audits.
 No narrowed rule raised an alarm. One job failed because the code was rebuilt under its lab. The excuses were seldom needed, by one launch, 16 audits and about 30 errors, so their soundness rests mostly on reading.
 
-About 700 seeds of the simulation ran beside CI's own, 400 of them of the kind that loses a coordinator's disk. They found the bug under D26, and [one](bugs/failing-store-passes-for-full.md) that the old checker would have seen too.
+About 900 seeds of the simulation ran beside CI's own, 400 of them of the kind that loses a coordinator's disk. They found the bug under D26, and two under rules that were already there: [one](bugs/failing-store-passes-for-full.md) and [another](bugs/branch-misreports-its-files.md).
+Seed 20005 showed a first form of D28 to be unsound: an upload that is given up for room may hear of it much later. That refusal now needs only a store that has been full.
 The rules for legs were tried only on doctored records, and `benchmarks.final_check` was not run.
 
 A first form of D1 demanded that every piece goes. Reading showed it unsound: an output that was not slimmed still names some.

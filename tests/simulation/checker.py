@@ -121,6 +121,8 @@ class Checker:
         faults = self._world.faults
         if refusal.code == "lost":
             return not self._stores.destroyed.keys().isdisjoint(chunks) or faults.is_recent(LONE_DISK_FAULTS)
+        if refusal.code == "storage" and "stood still" in str(refusal):  # which its user may hear much later
+            return any(server.disk.full_until_s for each in self._stores.servers.values() for server in each)
         if refusal.code == "storage":
             return faults.is_recent(OBSTACLES_TO_COPIES)
         return refusal.code == MOVING_BEHIND_FENCES and self._may_be_read_by_another(user)
