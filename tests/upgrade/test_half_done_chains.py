@@ -11,6 +11,7 @@ from tests.upgrade.releases import uninstall
 LEG = """#!/bin/sh
 #SBATCH -n 1
 [ $1 != 3 ] || {{ touch waiting; until [ -e {hurry} ]; do sleep 0.2; done; }}
+[ $1 != 4 ] || until [ -e {hurry}.4 ]; do sleep 0.2; done
 echo leg$1 >>table
 rm -f cold restart.*; echo $1 >restart.$1
 [ $1 = 5 ] || sbatch -Q -J leg$(($1 + 1)) leg $(($1 + 1))
@@ -44,7 +45,9 @@ def test_the_rest_of_the_chain_and_its_followers_get_each_change_once(old, new, 
         new("stand-ins", tmp_path / "stand-ins")
         hurry.touch()
         new("release", third)
-        for job in (early, "leg4", "leg5"):
+        new("wait", early)  # which would otherwise race with the fourth leg for the table
+        hurry.with_suffix(".4").touch()
+        for job in ("leg4", "leg5"):
             new("wait", job)
         last = json.loads(new("status", "leg5", "--json").stdout)["id"]
         new("wait", late := sh(f"sbatch --parsable -d afterok:{last} look"))
