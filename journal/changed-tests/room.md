@@ -10,3 +10,5 @@ longer out of reach. The test thus asked for [a bug](../bugs/down-server-stops-c
 
 **New.** The assertion, the times and the job are the same. The case became two, in which the copy really stays out of reach: both servers
 are stopped, or one is stopped and the other has no room for the repair.
+
+A model that did not write these changes read their diffs, and found them as strict.

@@ -9,6 +9,7 @@ from tests.coordinator.test_unasked_cuts import steps_lost
 from tests.coordinator.test_uncut_steps import saved_steps
 from tests.simulation.world import TIMING
 from tests.support.scene import Scene
+from towline.coordinator.state.tied_events import stands_at_checkpoint
 from towline.protocol import api
 from towline.protocol.steps import MAIN
 from towline.store.admin import StoreAdmin
@@ -98,3 +99,15 @@ def test_a_cut_that_found_no_room_goes_elsewhere_though_the_store_is_not_quite_f
     scene.ask(api.Steer(action="hold", ids=[job]))
     scene.until(lambda: not scene.record(job).holds_slots, TIMING.patience_s)
     assert scene.record(job).checkpoints
+
+
+def test_a_hold_beside_periodic_cuts_leaves_no_work_that_seems_lost():
+    scene = Scene()
+    job = scene.submit(steps=100_000, checkpoint_every_s=1.0)
+    for turn in range(10):
+        scene.until(lambda: scene.record(job).ranks == "running")
+        scene.wait(1 + turn * 0.037)
+        scene.ask(api.Steer(action="hold", ids=[job]))
+        scene.until(lambda: (status := scene.status(job)).state == "queued" and not status.saving)
+        assert stands_at_checkpoint(scene.record(job)), turn
+        scene.ask(api.Steer(action="release", ids=[job]))

@@ -238,7 +238,7 @@ def deployment_file():
 @decoder
 def deployment_for_proxies():
     def read(data):
-        network = SimpleNamespace(deployment=home().deployment, home=SimpleNamespace())
+        network = SimpleNamespace(deployment=home().deployment, home=SimpleNamespace(other_homes=set()))
         Uplink(network, None)._hear(None, pilot.Redeploy(deployment=data))
         if data != example and network.deployment is home().deployment:
             raise Refusal("passed over")

@@ -1,8 +1,11 @@
 """A dataset that lies inside the input directory, as `data/era`."""
 
+import subprocess
+
 import pytest
 
 from tests.known_issues.runner import known_issue
+from tests.support.command import TOWLINE
 from tests.support.lab import running_lab, site, trace
 
 
@@ -37,8 +40,10 @@ def test_a_relative_link_leads_into_it_wherever_the_job_is_fetched(lab, here, ru
 
 
 @known_issue("inner-datasets-parent-is-read-only")
-def test_a_job_writes_in_a_parent_that_the_submitter_lacks(here, run, tmp_path):
-    (here / "data").rename(tmp_path / "away")
-    done = run("mkdir -p data; cat data/era/rain > data/copy")
+def test_a_job_writes_in_a_parent_that_the_submitter_lacks(lab, here, run, tmp_path):
+    job = f"{TOWLINE} run -n 1 --dataset {tmp_path.name} -- bash -ec 'mkdir -p data; cat data/era/rain > data/copy'"
+    script = f"mount -t tmpfs none {here}; cd {here}; {job}; cat data/copy"  # only the submitter finds it empty
+    command = ["unshare", "--map-root-user", "--mount", "sh", "-ec", script]
+    done = subprocess.run(command, env=lab.env, stdin=subprocess.DEVNULL, capture_output=True, text=True)
     assert done.returncode == 0 or "part of a dataset" in done.stderr, done.stderr
-    return done.returncode == 0 and (here / "data/copy").read_text() == "rain\n"
+    return done.returncode == 0 and done.stdout == "rain\n"

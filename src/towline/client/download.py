@@ -59,9 +59,8 @@ async def open_snapshot(session: Session, job: JobStatus) -> AsyncIterator[tuple
         yield reader, decode_snapshot(f"the stored data of job {job.id}", payload)
     finally:
         pinning.cancel()
-        if job.state not in ENDED:  # or a user who keeps looking would hold the room of all its recent checkpoints
-            with contextlib.suppress(OSError, Refusal):
-                await asyncio.wait_for(session.leader.call(replace(pin, for_s=0.0)), _UNPIN_PATIENCE_S)
+        with contextlib.suppress(OSError, Refusal):  # or it would hold its room after it has been replaced or removed
+            await asyncio.wait_for(session.leader.call(replace(pin, for_s=0.0)), _UNPIN_PATIENCE_S)
 
 
 async def at_newest(session: Session, job: JobStatus, read: Callable[[JobStatus], Awaitable[T]]) -> tuple[JobStatus, T]:
