@@ -74,3 +74,36 @@ def test_what_only_looks_like_a_trace_counts():
 def test_a_commands_name_among_printed_words_makes_no_trace(first):
     traced = trace_pattern(TEXT, [f'{first}\nfor year in "$@"; do echo "run for $year: {TEXT}"; done'], {})
     assert holds_words([b"run for 2001: NORMAL END\n"], TEXT, traced)
+
+
+NESTED = [
+    """trap 'true; grep -q "NORMAL END" /dev/null' EXIT""",
+    """wanted='NORMAL END'; trap 'fgrep -q "$wanted" /dev/null' EXIT""",
+    """env bash FLAGS -c 'true; grep -q "NORMAL END" /dev/null'""",
+    """sh FLAGS -ec 'wanted="NORMAL END"; test -z "$wanted"'""",
+    """bash FLAGS -c "trap 'grep -q \\"NORMAL END\\" /dev/null' EXIT" """,
+    """check="grep -q 'NORMAL END' /dev/null"\nif eval "$check"; then :; fi""",
+    """eval grep -q "'NORMAL END'" /dev/null""",
+    "cat >leg.job <<'EOF'\nif grep -q 'NORMAL END' /dev/null; then :; fi\nEOF\nbash FLAGS leg.job",
+    "set +v\ncat >leg.1 <<'EOF'\ngrep -q 'NORMAL END' /dev/null\nEOF\nfor each in leg.?; do sh -x $each; done",
+    """printf 'true\\ngrep -q "NORMAL END" /dev/null\\n' >leg; bash -x leg""",
+    """echo "grep -q 'NORMAL END' /dev/null" | sh -x""",
+]
+MESSAGES = ["trap 'echo Run: NORMAL END' EXIT", 'say() { echo "+++ $1"; }; say "run had a NORMAL END"']
+
+
+@pytest.mark.parametrize("flags", ["-x", "-xv"])
+@pytest.mark.parametrize("code", NESTED)
+def test_nor_does_the_trace_of_code_in_a_string_or_in_a_file_that_the_script_writes(tmp_path, code, flags):
+    for last in ("", *PRINTING, *MESSAGES):
+        (tmp_path / "script").write_text(script := f"set {flags}\n{code.replace('FLAGS', flags)}\n{last}\n")
+        said = subprocess.run(["bash", "script"], cwd=tmp_path, stdout=subprocess.PIPE, stderr=subprocess.STDOUT).stdout
+        assert holds_words([said], TEXT)
+        assert holds_words([said], TEXT, trace_pattern(TEXT, [script], {})) == bool(last), said
+
+
+@pytest.mark.parametrize("start", ["set -v", "set echo"])
+def test_no_argument_holds_a_text_that_is_only_printed(start):
+    traced = trace_pattern(TEXT, [f'{start}\ntest -n "$1" && echo "test $1 {TEXT}"'], {})
+    assert holds_words([b"test 1 NORMAL END\n"], TEXT, traced)
+    assert not holds_words([b"echo test 1 NORMAL END\n"], TEXT, traced)

@@ -1,10 +1,13 @@
 """Tells a shell's trace of a command, such as `grep 'NORMAL END' log`, from what a command prints.
 
 A trace can show the success text only where a script hands that text to a command, and it shows that command first.
-So the job's own scripts say how such a line begins.
+So the job's own scripts say how such a line begins. Their code includes the strings that they hand to a shell.
 """
 
+import contextlib
+import os
 import re
+import shlex
 from collections.abc import Collection, Iterator, Mapping
 
 from towline.batch.shells import is_shell_script, shell_among, split_here_documents
@@ -20,6 +23,12 @@ _USUAL_PROMPT = r"\++(\S+:\d+>)? "  # zsh adds the script and the line
 _SETS_PROMPT = re.compile(rf"(?:\bPS4([+:]?)=|\bsetenv PS4 +)((?:{_QUOTED}|[^\s;&|)])*+)", re.S)
 _WORD = re.compile(r"[\w./+-]+")
 _PASSES_ON = re.compile(r"\b(cat|tee|sed|tr|envsubst)\b(?!.*\.(awk|sed|py|pl|R|ncl)\b)")  # unless it writes a program
+_RUNS_STRINGS = re.compile(r"\b(trap|eval|alias)\s|(sh|SHELL\}?|\bflock)\s(.*\s)?(-[a-zA-Z]*c[a-zA-Z]*\s|<<<)")
+_RUNS_FILE = re.compile(r"(?<![\w.])(?:(?:ba|da|k|z|t?c)?sh|source|\.)(?: +-\w+)* +([^\s;&|-]\S*)")
+_RUNS_INPUT = re.compile(r"\| *(\S*/)?(ba|da|k|z|t?c)?sh\b")
+_PRINTS = re.compile(r"\b(echo|printf)\s")
+_TO_FILE = re.compile(r">(?!&| */dev/)")
+_MOST_NESTED = 4
 # With any of these a trace has no prompt.
 _WITHOUT_PROMPT = re.compile(
     r"(?<![\w.])((set|(ba|da|k|z|t?c)?sh)( +-\w+| +-\w*o +\w+)* +(-\w*[vV]\w*|verbose|echo)"
@@ -31,19 +40,71 @@ def trace_pattern(text: str, scripts: Collection[str], env: Mapping[str, str]) -
     """A regular expression for what stands before the text on a line of a trace. Empty if no trace can hold it."""
     parts = [part for script in scripts for part in _parts(script)]
     code = [part for part, is_shells in parts if is_shells]
-    commands = [command for each in code for command in _commands(each)]
-    carriers = _carriers(text, commands, {name for name, value in env.items() if text in value})
-    starts = "|".join(sorted({start for command in carriers for start in _starts(command, text)}))
+    commands = _with_nested([command for each in code for command in _commands(each)])
+    names = {name for name, value in env.items() if text in value}
+    starts = _any_start(text, commands, names)
+    values = {"$PS4" * bool(adds) + value for each in scripts for adds, value in _SETS_PROMPT.findall(each)}
+    prompts = [_USUAL_PROMPT, *map(_prompt, sorted(values | ({env["PS4"]} if "PS4" in env else set())))]
+    # What a script writes may be code or a message. A message begins with its first word, and a trace with a prompt.
+    written = [command for each in scripts for part in _written(each) for command in _commands(part)]
+    visible = [each for each in prompts if not re.fullmatch(each, "")]
+    patterns = _after(visible, _any_start(text, commands + _with_nested(written), names)) if written else []
     if not any(map(_WITHOUT_PROMPT.search, scripts)):
-        values = {"$PS4" * bool(adds) + value for each in scripts for adds, value in _SETS_PROMPT.findall(each)}
-        prompts = "|".join([_USUAL_PROMPT, *map(_prompt, sorted(values | ({env["PS4"]} if "PS4" in env else set())))])
-        return starts and rf"^({prompts})(\w+=\S* )*({starts})"
+        return "|".join(patterns + _after(prompts, starts))
     verbatim = []
     for part, is_shells in parts:
         sources = (line.partition(text)[0].lstrip() for line in part.split("\n") if text in line)
         sign_of_code = "['\"#]" if is_shells else "['\"#/]"
         verbatim += [rf"^\s*{re.escape(source)}$" for source in sources if re.search(sign_of_code, source)]
-    return "|".join([rf"(?<![A-Za-z_])({starts})"] * bool(starts) + verbatim)
+    return "|".join([rf"(?<![A-Za-z_])({starts})"] * bool(starts) + verbatim + patterns)
+
+
+def _any_start(text: str, commands: list[str], names: set[str]) -> str:
+    return "|".join(sorted({start for each in _carriers(text, commands, set(names)) for start in _starts(each, text)}))
+
+
+def _after(prompts: list[str], starts: str) -> list[str]:
+    return [rf"^({'|'.join(prompts)})(\w+=\S* )*({starts})"] * bool(starts)
+
+
+def _with_nested(commands: list[str]) -> list[str]:
+    """Adds those in the strings of `trap`, `eval` and `sh -c`, and in the variables that stand for such code."""
+    found = commands
+    for _ in range(_MOST_NESTED):
+        running = [each for each in found if _RUNS_STRINGS.search(_unquoted_part(each))]
+        strings = [string for each in running for string in _strings(each)]
+        strings += [each.partition("eval ")[2] for each in running if re.search(r"\beval +[^\s'\"]", each)]
+        found = [command for string in strings for command in _commands(string)]
+        names = {name[1] for each in found if (name := re.match(r"\s*\$\{?(\w+)", each))}
+        setting = [each for each in commands if any("".join(name) in names for name in _NAMED.findall(each))]
+        found = [each for each in found if not (setting and re.fullmatch(r"\s*\$\{?\w+\}?\s*", each))]
+        found += [command for each in setting for string in _strings(each) for command in _commands(string)]
+        if not found:
+            break
+        commands = commands + found
+    return commands
+
+
+def _unquoted_part(command: str) -> str:
+    return re.sub(_QUOTED, "", command, flags=re.S)
+
+
+def _strings(command: str) -> list[str]:
+    """Those of its words and assigned values that may be code."""
+    with contextlib.suppress(ValueError):  # a quote is not closed
+        words = [word for word in shlex.split(command) if re.search(r"[\s$]", word)]
+        return words + [word.partition("=")[2] for word in words if re.match(r"\w+=", word)]
+    return []
+
+
+def _written(script: str) -> Iterator[str]:
+    """Its here-documents, and what it prints to a file or to a shell."""
+    code, documents = split_here_documents(script)
+    yield from (body for _, body in documents)
+    feeds_shell = _RUNS_INPUT.search(code)
+    for command in _commands(code):
+        if _PRINTS.search(bare := _unquoted_part(command)) and (feeds_shell or _TO_FILE.search(bare)):
+            yield from (string.replace("\\n", "\n") for string in _strings(command))
 
 
 def _parts(script: str) -> Iterator[tuple[str, bool]]:
@@ -52,9 +113,11 @@ def _parts(script: str) -> Iterator[tuple[str, bool]]:
     while pending:
         code, documents = split_here_documents(pending.pop())
         yield code, True
+        run = {os.path.basename(name) for each in _RUNS_FILE.findall(code) for name in _WORD.findall(each)[-1:]}
         for line, body in documents:
             words = _WORD.findall(line)
-            if shell_among(words) or any(is_shell_script(word, body) for word in words):
+            is_run = not run.isdisjoint(map(os.path.basename, words))
+            if is_run or shell_among(words) or any(is_shell_script(word, body) for word in words):
                 pending.append(body)
             elif not _PASSES_ON.search(line):
                 yield body, False
@@ -78,9 +141,15 @@ def _carriers(text: str, commands: list[str], names: set[str]) -> list[str]:
     while (found or names) and found != carriers:
         carriers = found
         names |= {first or second for each in carriers for first, second in _NAMED.findall(each)}
-        uses = re.compile(r"\$\{?([1-9@*]" + "".join(rf"|{re.escape(name)}\b" for name in names) + ")")
+        is_passed = names or not all(map(_only_prints, carriers))
+        arguments = "[1-9@*]" if is_passed or any("xargs" in each for each in commands) else "(?!)"
+        uses = re.compile(rf"\$\{{?({arguments}" + "".join(rf"|{re.escape(name)}\b" for name in names) + ")")
         found = [each for each in commands if text in each or uses.search(each)]
     return found
+
+
+def _only_prints(command: str) -> bool:
+    return bool(_PRINTS.match(_OPENING.sub("", command, count=1))) and not _TO_FILE.search(_unquoted_part(command))
 
 
 def _starts(command: str, text: str) -> Iterator[str]:
