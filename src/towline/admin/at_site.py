@@ -72,6 +72,8 @@ class _Site:
             case requests.Reserve():
                 (home := self.home).deployment = msgspec.toml.decode(request.file, type=Deployment)
                 return chains.has_standby(Turns(home, self.name))
+            case requests.Start():
+                self._run(self._hosts(), "up", command=self.path / "towline")
             case requests.Update():
                 return self._update(request)
             case requests.Stop():
@@ -133,24 +135,24 @@ class _Site:
             return hosts_of(self.home.deployment, self.name)
         return []
 
-    def _run_on(self, host: str, *words: str) -> None:
+    def _run_on(self, host: str, *words: str, command: Path | None = None) -> None:
         try:
-            self._said += Ssh(host).run([*_WITH_STDERR, str(self.command), *words]).decode(errors="replace")
+            self._said += Ssh(host).run([*_WITH_STDERR, str(command or self.command), *words]).decode(errors="replace")
         except SshError as error:
             raise SshError(f"some of its daemons are on {host}, and from {os.uname().nodename} {error}") from None
 
-    def _run(self, hosts: list[str], *words: str) -> None:
+    def _run(self, hosts: list[str], *words: str, command: Path | None = None) -> None:
         """Runs a command of Towline's on each host. ssh may have led to another login node than the daemons'."""
         others = [host for host in hosts if not is_local(join_address(host, 0))]
         if not hosts or others != hosts:
-            command = [sys.executable, "-P", "-m", "towline", *words]
-            done = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True, errors="replace")
+            argv = [str(command), *words] if command else [sys.executable, "-P", "-m", "towline", *words]
+            done = subprocess.run(argv, stdin=subprocess.DEVNULL, capture_output=True, text=True, errors="replace")
             if done.returncode:
                 raise Refusal(done.stderr.replace("towline: ", "").strip())
             self._said += done.stderr
         for host in others:
             try:
-                self._run_on(host, *words)
+                self._run_on(host, *words, command=command)
             except SshError:
                 if host in self._hosts():  # any other is being replaced, and may be dead
                     raise

@@ -84,6 +84,10 @@ class Reserve(_Request):
     file: bytes  # the deployment.toml that says how to queue it
 
 
+class Start(_Request):
+    """Starts the daemons that are down, with the release and the files that they last ran with."""
+
+
 class Update(_Request):
     """Has the daemons run with these files. They restart unless `applied` is what they run with. -> `Updated`."""
 
@@ -107,7 +111,7 @@ class CheckHost(_Request):
     """Replies with what `doctor` finds of the site's disks and queue."""
 
 
-Request = CheckHost | Inspect | Survey | StopListening | Reach | TrySsh | Reserve | Update | Stop
+Request = CheckHost | Inspect | Survey | StopListening | Reach | TrySsh | Reserve | Start | Update | Stop
 
 
 class Reply(Config):

@@ -6,7 +6,7 @@
    nothing that it reads has changed. If one fails, all go back to the file that the coordinators ran with.
 4. While a site's daemons wait in its queue, no other site that runs is restarted. If they must change at a chosen
    moment, nothing begins until a job stands by for them.
-5. For an upgrade, all jobs are held, all sites stop, and all start with the new release.
+5. For an upgrade, daemons that are down start, all jobs are held, all sites stop, and all start with the new release.
 6. Once the service is whole, the jobs are released.
 """
 
@@ -22,7 +22,7 @@ from towline.admin import paused, service, upgrading
 from towline.admin.accounts import read_accounts
 from towline.admin.change import IF_GONE, Change, coordinating_sites, is_in_batch, safe_order, settings_read_at
 from towline.admin.release import release_id
-from towline.admin.requests import Applied, Inspect, Inspected, Reach, Reserve, Stop, Update, Updated
+from towline.admin.requests import Applied, Inspect, Inspected, Reach, Reserve, Start, Stop, Update, Updated
 from towline.admin.routes import hosts_of
 from towline.admin.visit import Tell, Visit
 from towline.coordinator.control.mirrored import MAX_SITES
@@ -257,8 +257,24 @@ class Rollout:
         is_led = 2 * sum(each.site in running for each in before.coordinators) > len(before.coordinators)
         releases = [(each.has_coordinator, each.applied.release) for each in self._found.values() if each.applied]
         if releases and (not self._is_stopped or (can_save and is_led)):
+            self._start_as_before()
             self._tell("saving and holding all jobs for the upgrade")
             upgrading.hold_jobs(self._home, self._earlier, max(releases)[1], self._tell)
+
+    def _start_as_before(self) -> None:
+        """Holding a job needs the daemons of its sites. Even a site that runs may have had one host rebooted."""
+        for name in self._order:
+            found = self._found[name]
+            if not found.applied or found.is_stopped_for_upgrade or is_in_batch(self._change.before, name):
+                continue
+            try:
+                self._visits[name].ask(Start())
+            except Refusal as refusal:
+                if not found.is_running:
+                    raise Refusal(
+                        f"{refusal}\nThe daemons at {name} are needed to save the jobs, so no site has been upgraded. "
+                        + upgrading.WITHOUT_HOLD
+                    ) from None
 
     def _upgrade(self, hold: bool) -> None:
         if hold:

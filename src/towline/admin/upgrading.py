@@ -18,6 +18,7 @@ from towline.admin.visit import Tell
 from towline.host.home import Home
 from towline.protocol.base import JobId, Refusal
 
+WITHOUT_HOLD = "With --no-hold it upgrades anyway, and jobs go back to their newest checkpoints"
 # Later releases run this with this one's package, so it may use only the documented Python interface.
 # The `hold` of 1d6c495b never returns for a job that only awaits its delivery, so it is begun again without that job.
 _IN_OLD_RELEASE = """
@@ -95,7 +96,7 @@ def hold_jobs(home: Home, running: Home, old_release: str, tell: Tell) -> None:
             raise Refusal(
                 f"the jobs could not be saved, so no site has been upgraded: {said.strip()[-1000:]}\n"
                 + "Jobs stay held until `towline apply` has been run again. " * bool(paused.held)
-                + "With --no-hold it upgrades anyway, and jobs go back to their newest checkpoints"
+                + WITHOUT_HOLD
             )
         return unheld
 
