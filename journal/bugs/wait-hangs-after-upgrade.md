@@ -1,17 +1,13 @@
 # `wait` or `run` is going on during an upgrade, and waits "for a coordinator to answer" for ever, though its job completes
 
-**Open.** `tests/known_issues/cases/wait-hangs-after-upgrade/` shows it.
+Found by a model testing upgrades and restores.
 
-Kind: hang
-Rank: 3
-Area: Upgrade
-Promise: O16 and B13: clients refuse another release, with the cause and the remedy.
-Trigger: The documented upgrade, while a user's `wait` or `run` follows a job.
-Expected: It exits, or says that the release has changed, as a new command does.
-Got: It says only "waiting for a coordinator to answer". `run` brings no files back, and a script around either stands still.
-Cause: `find_leader` in `net/leader.py` raises `OtherRelease` only if `patience_s` is set, and these commands wait with none.
-Repeats: 2 of 2, and once with the `run` of `1d6c495b`
-Control: After a restart with the same release, `wait` exits 0.
-Avoid: After an upgrade, stop such commands, and `wait` and `fetch` with the new release.
-Made by: no fix
-Found by: a model testing upgrades and restores
+**How it showed.** `wait` never returned, and `run` brought no files back.
+
+**Cause.** `changes` in `client/output.py` took `OtherRelease` for an outage, like any `ConnectionError`. The first guess, that these commands ask with no `patience_s`, was wrong.
+
+**Fix.** That error ends the command, with its remedy. `find_leader` raises it once most replicas have given it, so a replica that is down does not hide it, and one that is outdated ends no wait.
+
+**Test.** `tests/net/test_leader.py`.
+
+**For users.** A `wait` or `run` of `1d6c495b` still hangs through the upgrade, so stop it, and `wait` and `fetch` with the new release.

@@ -12,6 +12,7 @@ from towline.client.download import at_newest, open_snapshot
 from towline.client.replay import Replay
 from towline.client.session import Session
 from towline.net.channel import Channel
+from towline.net.handshake import OtherRelease
 from towline.protocol.api import AwaitChange, Changes
 from towline.protocol.base import Digest, Incarnation, JobId, Refusal
 from towline.protocol.job_names import as_ranges
@@ -113,6 +114,8 @@ async def changes(
         try:
             request = AwaitChange(ids=unfinished, since=news.cursor, removed_ok=removed_ok)
             news, in_outage = await session.leader.call(request, Changes), False
+        except OtherRelease:
+            raise
         except ConnectionError:
             if session.on_delay and not in_outage:
                 session.on_delay()

@@ -37,6 +37,7 @@ async def find_leader(
     problems: dict[Endpoint, str] = {}
     asking: set[Endpoint] = set()
     refusing: set[Endpoint] = set()
+    other_releases: list[OtherRelease] = []
     kept: dict[Endpoint, Channel] = {}  # to replicas that do not lead yet. A handshake for each try would swamp them
 
     async def ask(endpoint: Endpoint) -> tuple[Channel, Any]:
@@ -67,6 +68,7 @@ async def find_leader(
                 if isinstance(error, Revoked) and network.identity.is_person:
                     raise Refusal(str(error), "revoked") from None
                 if isinstance(error, OtherRelease) and patience_s is not None:
+                    other_releases.append(error)
                     raise  # waiting will not help, but another replica may yet answer
                 (refusing.add if isinstance(error, Refusal) else refusing.discard)(endpoint)
                 problems[endpoint] = f"{endpoint.site}: {error}"
@@ -76,6 +78,10 @@ async def find_leader(
     attempts = [functools.partial(insist, replica.endpoint) for replica in replicas]
     try:
         return await first_success(attempts, 0.0, lambda found: found[0].close())
+    except OSError:
+        if 2 * len(other_releases) > len(replicas):  # so the others cannot lead
+            raise other_releases[0] from None
+        raise
     finally:
         for channel in kept.values():
             channel.close()
