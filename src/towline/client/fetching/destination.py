@@ -278,7 +278,8 @@ def _plan(
             sent, wanted = start.for_copy(results, others) if start else {}, view.for_copy(results, others)
         if start:
             replaced = replaced | following.begun_by_chain(fetch.chain, record, descent, wanted.keys() - sent.keys())
-        outdated = following.outdated(record, job, sent, wanted)
+        has_their_files = view.is_submitted_directory or bool(part.status and part.status.alias)
+        outdated = following.outdated(record, descent if has_their_files else Descent(job), sent, wanted)
         if fetch.patterns:
             left_out = wanted.keys() - (wanted := narrowed(sent, wanted, record, fetch.patterns)).keys()
             if mirrors:  # what is not chosen is not removed either

@@ -29,15 +29,19 @@ class Chain:
     had: dict[bytes, set[int]] = field(default_factory=dict)  # by directory. Unlike the receipts, it needs no disk
 
 
-def outdated(record: Record, job: str, sent: Items, wanted: Items) -> Items:
-    """What earlier checkpoints of the job have left here, and it no longer has. Parents come first."""
+def outdated(record: Record, descent: Descent, sent: Items, wanted: Items) -> Items:
+    """What checkpoints of the job or its `earlier` ones have left here, and it no longer has. Parents come first."""
     items = {
         real: Item(written.entry, written.origin if written.origin >= 0 else NO_INODE)
         for real, written in record.written.items()
-        if written.job == job and written.is_interim and not written.is_merged
+        if written.is_interim
+        and not written.is_merged
+        and descent.includes(written)
+        and not descent.repeats(written.job)
     }
     for real, mode in record.modes.items():
-        if mode.job == job and real in record.interim_directories:
+        is_ours = mode.job == descent.job or mode.job.partition(" ")[0] in descent.earlier
+        if is_ours and real in record.interim_directories:
             items.setdefault(real, Item(Directory(real), NO_INODE))
     gone = (real for real in sorted(items) if real not in wanted and real not in sent)
     return {real: items[real] for real in gone if os.path.realpath(above := os.path.dirname(real)) == above}
