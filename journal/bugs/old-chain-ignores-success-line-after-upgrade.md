@@ -1,17 +1,17 @@
 # A chain began before the upgrade, and legs that the new release submits and launches still ignore their `#TOWLINE` lines in silence
 
-**Open.** `tests/known_issues/cases/old-chain-ignores-success-line-after-upgrade/` shows it.
+Found by a model testing upgrades and restores.
 
-Kind: wrong answer
-Rank: 2
-Area: Upgrade
-Promise: J4, UP4 and UP6: only a job that an earlier release launched keeps that release's faults.
-Trigger: A script with `#TOWLINE --success-text` submits itself. The upgrade comes during leg 1, and the model dies with status 0 in leg 3.
-Expected: Leg 3 fails, or at least its history says that the line is not heeded.
-Got: It is `completed`, with no line `outdated` in its history. Under `#TOWLINE -n 2`, every later leg runs on one rank.
-Cause: The release stored no `JobSpec.first_script`, and each leg inherits that None. `next_job` in `batch/next_jobs.py` then accepts the lines, but takes no option from them.
-Repeats: 2 of 2
-Control: If this release submits leg 1, leg 3 fails.
-Avoid: End such a chain at the upgrade, and submit its next leg yourself.
-Made by: no fix. It is what `next-leg-ignores-its-success-line` and `next-leg-runs-on-one-rank` have left
-Found by: a model testing upgrades and restores
+**How it showed.** A script with `#TOWLINE --success-text` submits itself. The upgrade comes during leg 1, the model dies with status 0 in leg 3, and that leg is `completed`. Under `#TOWLINE -n 2`, every later leg ran on one rank.
+
+**Cause.** `1d6c495b` stored no `JobSpec.first_script`, and each leg inherited that None. A call then accepted the lines, and took no option from them.
+
+**Fix.** `batch/earlier_chains.py` reads the lines of the submitted script itself, with the client's parser. A placeholder's value is taken from a caller that has the same line. If that has none, the call is refused and says why. A leg that the old release had queued gets its check, `--before`, `--after` and `--stdin` at its launch.
+
+**Rejected.** Refusing every such call would end chains that ran rightly. Copying the caller's settings fails once the old release has submitted one leg, since that has none.
+
+**Limits.** The old release did not record which sizes came from a command line or a call. So those of the first command line reach no later leg, and a leg that it had queued keeps its size. Such a leg also runs unchecked if its lines have placeholders.
+
+**Test.** `tests/batch/test_earlier_chains.py`.
+
+**For users.** In a chain that `1d6c495b` began, check the size of the leg that was queued at the upgrade, and submit the next leg yourself if the size came from `towline submit -n`.

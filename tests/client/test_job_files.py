@@ -11,13 +11,13 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from towline.batch.arrays import parse_members
+from towline.batch.units import parse_duration, parse_size
 from towline.cli.job_options import build_job
 from towline.client import Command, Job, Refusal
 from towline.client.members import expand
 from towline.client.needs import Needs
 from towline.client.placeholders import fill, fill_command
 from towline.client.table import read_parameters
-from towline.client.units import parse_duration, parse_size
 
 JOB = 'ranks = 4\ncommand = "./model --viscosity {viscosity}"\ninput = "members/{member:03}"\nparameters = "p.csv"\n'
 TABLE = {7: {"viscosity": "1.5", "label": "calm sea"}, 9: {"viscosity": "2e-3", "label": "storm"}}

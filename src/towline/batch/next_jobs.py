@@ -9,22 +9,21 @@ import shlex
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
-from msgspec import UNSET
 from msgspec.structs import replace
 
 from towline.batch.arrays import parse_array
 from towline.batch.directives import OPTIONS, directives_in, read_directives, refuse_misspelt
+from towline.batch.earlier_chains import options_in
 from towline.batch.login_profile import after_profile
-from towline.batch.own_options import likeness_of, options_for, override, own_lines
+from towline.batch.own_options import combined, likeness_of, options_for, override, own_lines, settled_by, success_check
 from towline.batch.plan import programs_for, queue_job, refuse_unknown_ranks
 from towline.batch.request import Request, take_options
 from towline.batch.script_uses import meaning_of_shared_id, shared_id_in
 from towline.batch.shells import command_for, interpreter_of, is_login, shell_among
 from towline.batch.variables import names_in_folders
 from towline.protocol.base import Refusal
-from towline.protocol.jobs import JobSpec, Program, SuccessCheck
+from towline.protocol.jobs import JobSpec, Program
 from towline.protocol.levels import Since
-from towline.protocol.own_options import Options
 from towline.protocol.queue_calls import CALLER, SubmitCall
 from towline.protocol.queue_job import Queue
 from towline.protocol.settings import Submitter
@@ -84,7 +83,10 @@ def next_job(queue: Queue, words: Sequence[str], text: str, caller: Caller, alia
     known = list(first.lines) if first else own.own_directives if own else []
     if new := [line for line in lines if line not in known]:
         raise Refusal(f"{name} has #TOWLINE {new[0]}, and a job can pass on only its own. Put it in the first script")
-    ours = options_for(first, likeness, lines, options) if first else Options()
+    if first:
+        ours = options_for(first, likeness, lines, options)
+    else:
+        ours = combined([options_in(name, own_lines(directives), caller.spec)], without=settled_by(options))
     override(request, ours)
     if not (interpreter := interpreter_of(text, (request.shell or caller.env.get("SHELL") or "sh") * (queue == "pbs"))):
         raise Refusal(f"{name} does not start with a line such as #!/bin/sh")
@@ -118,7 +120,6 @@ def next_job(queue: Queue, words: Sequence[str], text: str, caller: Caller, alia
     env = {name: value for name, value in {**lasting, **passed}.items() if value is not None}
     new_queue.exported, new_queue.unset = sorted(passed.keys() & env.keys()), sorted(passed.keys() - env.keys())
     argv = [*command_for(interpreter, f"{RUN_PATH}/{SCRIPT_FILE}", new_queue.modules_home), *arguments]
-    success = SuccessCheck(text=ours.success_text or "", file=ours.success_file, step=ours.success_step or UNSET)
     script = Program(ranks=1, argv=argv, executable=argv[0], source="site")
     programs = programs_for(request, script, text, _cores_of_a_node(caller.spec))
     if not is_unchecked:
@@ -137,7 +138,7 @@ def next_job(queue: Queue, words: Sequence[str], text: str, caller: Caller, alia
         made=caller.spec.made and replace(caller.spec.made, stdin=[]),
         before=ours.before,
         after=ours.after,
-        success=success if success.text else None,
+        success=success_check(ours),
         needs=[],
         needs_at_least=None,
         input_from=[],

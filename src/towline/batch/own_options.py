@@ -7,25 +7,53 @@ command line only if its script is like the first one. The options of the call i
 import dataclasses
 import os
 import zlib
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from typing import Any
 
 from blake3 import blake3
+from msgspec import UNSET
 from msgspec.structs import asdict
 
 from towline.batch.directives import Directive
 from towline.batch.plan import node_size_of
 from towline.batch.request import Request
 from towline.batch.script_uses import programs_of
+from towline.batch.units import parse_duration, parse_size
 from towline.protocol.base import Refusal
+from towline.protocol.jobs import SuccessCheck
 from towline.protocol.own_options import FirstScript, Likeness, Options
 
 _MOST_PROGRAMS = 16  # each member's spec holds them
 SIZES = ("ranks", "cores_per_rank", "memory_per_rank_bytes")
 OVERRIDING = (*SIZES, "time_s", "name")  # the options for which the queues have directives
+# The field of `Options` for each field of `Job` that has one.
+OPTION_FOR = {name.removesuffix("_bytes").removesuffix("_s"): name for name in Options.__struct_fields__}
 
 
 def own_lines(directives: Iterable[Directive]) -> list[Directive]:
     return [each for each in directives if each.mark == "TOWLINE" and not each.why_unread]
+
+
+def settings_named_in(options: Sequence[str]) -> Iterator[tuple[str, str, str]]:
+    """Each option, the name of its setting, and its value, which is empty if it has none."""
+    words = iter(options)
+    for word in words:
+        option, equals, value = word.partition("=")
+        name = "ranks" if option in ("-n", "-np") else option.removeprefix("--").replace("-", "_")
+        yield option, name, value if equals else next(words, "")
+
+
+def parsed_options(settings: Mapping[str, Any], fill: Callable[[str, str], str] = lambda _, text: text) -> Options:
+    """`fill` is given the name and the value of each setting that is a text."""
+
+    def read(name: str, text: str) -> Any:
+        if name in ("ranks", "cores_per_rank"):
+            return int(float(text))
+        if name in ("memory_per_rank", "time"):
+            return parse_duration(text) if name == "time" else parse_size(text)
+        return fill(name, text)
+
+    return Options(**{OPTION_FOR[name]: read(name, str(settings[name])) for name in OPTION_FOR if settings.get(name)})
 
 
 def combined(options: Iterable[Options], without: Collection[str] = ()) -> Options:
@@ -77,6 +105,12 @@ def options_for(first: FirstScript, likeness: Likeness, lines: Iterable[str], ca
         withheld |= {*SIZES, "time_s"}
     given = combined([first.given] if first.given else [], without=withheld | (set() if has_same_nodes else {"ranks"}))
     return combined([own, given], without=settled_by(call))
+
+
+def success_check(options: Options) -> SuccessCheck | None:
+    if not options.success_text:
+        return None
+    return SuccessCheck(text=options.success_text, file=options.success_file, step=options.success_step or UNSET)
 
 
 def override(request: Request, options: Options) -> None:

@@ -10,11 +10,11 @@ from collections.abc import Iterable, Iterator, Sequence
 import click
 import msgspec
 
+from towline.batch.units import parse_duration, parse_size
 from towline.cli.transcript import Transcript
 from towline.client import Client, JobStatus, Line, Restart
 from towline.client.names import expand_names, may_be_a_name
 from towline.client.session import default_home
-from towline.client.units import parse_duration, parse_size
 from towline.embedded import wake_embedded
 from towline.host.home import Home
 from towline.protocol.base import JobId, Refusal

@@ -16,13 +16,13 @@ from towline.batch.directives import (
     refuse_misspelt,
     refuse_other_queues,
 )
-from towline.batch.own_options import likeness_of, override, own_lines, settled_by
+from towline.batch.own_options import OPTION_FOR, likeness_of, override, own_lines, settled_by
 from towline.batch.plan import node_size, programs_for, queue_job, refuse_unknown_ranks
 from towline.batch.request import Request, take_options
 from towline.batch.shells import interpreter_of, is_login
 from towline.batch.variables import names_in_folders
 from towline.client.job import Job
-from towline.client.own_options import OPTION_FOR, Settings, given_elsewhere, options_by_line, options_of, settings_in
+from towline.client.own_options import Settings, given_elsewhere, options_by_line, options_of, settings_in
 from towline.client.placeholders import Values
 from towline.programs.batch_script import find_script
 from towline.programs.login import after_login, of_a_new_login

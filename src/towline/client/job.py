@@ -14,9 +14,9 @@ from typing import Any, Literal, TypeVar
 import msgspec
 
 from towline.batch.arrays import parse_array
+from towline.batch.units import parse_duration, parse_size
 from towline.client.deliveries import parse_delivery
 from towline.client.placeholders import fill
-from towline.client.units import parse_duration, parse_size
 from towline.host.text import read_text
 from towline.host.toml import read_toml
 from towline.programs.batch_script import find_script, has_directives

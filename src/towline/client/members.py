@@ -12,6 +12,7 @@ from pathlib import Path
 import msgspec
 
 from towline.batch.arrays import parse_array
+from towline.batch.units import parse_duration, parse_size
 from towline.client.batch_jobs import BatchScript, read_batch_script
 from towline.client.datasets import dataset_uses
 from towline.client.deliveries import delivery_for
@@ -21,7 +22,6 @@ from towline.client.placeholders import Values, columns_named_in, fill, fill_com
 from towline.client.script_copies import ScriptCopies
 from towline.client.table import read_parameters
 from towline.client.templates import MAX_TEMPLATE_BYTES, Templates, filled_script
-from towline.client.units import parse_duration, parse_size
 from towline.host.raw_calls import refuse_untranslated_calls
 from towline.programs.batch_script import ScriptStart, find_script, has_directives
 from towline.programs.bundle import Bundle, Contents, Scope, files_of, identify, notes_for

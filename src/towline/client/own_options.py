@@ -4,10 +4,9 @@ import os
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
-from towline.batch.own_options import OVERRIDING
+from towline.batch.own_options import OPTION_FOR, OVERRIDING, parsed_options, settings_named_in
 from towline.client.job import REMOVED_SETTINGS, Job
 from towline.client.placeholders import Values, fill
-from towline.client.units import parse_duration, parse_size
 from towline.protocol.own_options import Options
 
 _NOT_IN_A_SCRIPT = (
@@ -20,22 +19,17 @@ _NOT_IN_A_SCRIPT = (
     "given",
     *REMOVED_SETTINGS,
 )
-# The field of `Options` for each field of `Job` that has one.
-OPTION_FOR = {name.removesuffix("_bytes").removesuffix("_s"): name for name in Options.__struct_fields__}
 
 Settings = Mapping[str, Any]  # by the fields of `Job`
 
 
 def settings_in(options: Sequence[str]) -> Iterator[tuple[str, Any]]:
     """They are those of `towline submit`."""
-    words = iter(options)
-    for word in words:
-        option, equals, value = word.partition("=")
-        name = "ranks" if option in ("-n", "-np") else option.removeprefix("--").replace("-", "_")
+    for option, name, value in settings_named_in(options):
         name = next((each for each in (name, f"{name}s") if each in Job.__struct_fields__), "")
         if not (name and option.startswith("-")) or name in _NOT_IN_A_SCRIPT:
             raise ValueError(f"a script cannot set {option}")
-        if not (value := value if equals else next(words, "")):
+        if not value:
             raise ValueError(f"{option} needs a value")
         if name == "env":
             variable, equals, text = value.partition("=")
@@ -47,14 +41,7 @@ def settings_in(options: Sequence[str]) -> Iterator[tuple[str, Any]]:
 
 
 def options_of(settings: Settings, values: Values) -> Options:
-    def read(name: str, text: str) -> Any:
-        if name in ("ranks", "cores_per_rank"):
-            return int(float(text))
-        if name in ("memory_per_rank", "time"):
-            return parse_duration(text) if name == "time" else parse_size(text)
-        return fill(text, values, may_be_code=name in ("before", "after"))
-
-    return Options(**{OPTION_FOR[name]: read(name, str(settings[name])) for name in OPTION_FOR if settings.get(name)})
+    return parsed_options(settings, lambda name, text: fill(text, values, may_be_code=name in ("before", "after")))
 
 
 def given_elsewhere(job: Job, lines: Mapping[str, Settings]) -> Settings:

@@ -79,6 +79,7 @@ class Since:
     # Level 6 is this release's.
     COUNTED_DEPENDENCIES = 6  # a call of sbatch is refused if its members would depend on too many jobs
     FIRST_MEMBERS_ID = 6  # an array's first member knows itself by another id than the array's
+    OWN_LINES_OF_LEGS = 6  # a leg that an earlier release queued has the check and commands of its #TOWLINE lines
     PUT_LOGS_ARE_OLD = 6  # a log that was put, and then read, casts the same doubt on the success text as an input
     TRACES_OF_MADE_SCRIPTS = 6  # the trace of a script that the job wrote shows no success
     MEMORY_OF_A_NODE = 6  # steps that run at once share the memory of the node that the script asked for

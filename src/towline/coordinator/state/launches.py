@@ -4,11 +4,13 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
+from towline.batch.earlier_chains import with_own_lines
 from towline.coordinator.state.networks import network_for
 from towline.coordinator.state.records import Job
 from towline.coordinator.state.replication import Replication
 from towline.coordinator.state.tables import Tables
 from towline.protocol.base import Incarnation
+from towline.protocol.levels import Since
 from towline.protocol.orders import Assignment, Launch, in_ranges
 from towline.scheduler.events import Share
 
@@ -41,6 +43,8 @@ def launch_of(
     spec = tables.specs[job.id]
     if job.branch_point:  # a step that starts later must agree with the restored ones
         spec = replace(spec, member=job.branch_point.member)
+    if job.level >= Since.OWN_LINES_OF_LEGS or not job.cpu_flags:  # both are set when it is first placed
+        spec = with_own_lines(spec)
     return Launch(
         incarnation=incarnation,
         user=job.user,
