@@ -1,17 +1,11 @@
 # A leg is cancelled while it is `running` and commits its output, and its chain runs on
 
-**Open.** `tests/known_issues/cases/cancel-while-leg-commits-leaves-chain-running/` shows it.
+Found by a model testing chains with delivery, branches and reruns. A script always submits itself. Its output takes a while to reach the second site, and `status` shows it as `running`. The user gives `towline cancel gyre`.
 
-Kind: broken promise
-Rank: 3
-Area: Chains
-Promise: BS16 ("cancelling its running job ends it")
-Trigger: A script always submits itself. Its output takes a while to reach the second site, and `status` shows it as `running`. The user gives `towline cancel gyre`.
-Expected: Its output counts, and no further leg runs.
-Got: `cancel` waits, says "job 1 had already completed" and exits 0. Job 2 runs, and the message does not name it.
-Cause: An exited job completes despite a cancel, and its calls become jobs only then, so the name did not cover job 2. `_is_met` in `coordinator/state/dependencies.py` ends a chain only for the outcome `cancelled`.
-Repeats: 3 of 3
-Control: Passes if the script has yet to end.
-Avoid: Look at `status` after cancelling a chain, and cancel again.
-Made by: no fix
-Found by: a model testing chains with delivery, branches and reruns
+**How it showed.** `cancel` waits, says "job 1 had already completed" and exits 0. Job 2 runs, and the message does not name it.
+
+**Cause,** as the code then stood. An exited job completes despite a cancel, and its calls become jobs only then, so the name did not cover job 2. `_is_met` in `coordinator/state/dependencies.py` ends a chain only for the outcome `cancelled`.
+
+**Fix.** The job's record keeps who asked for the cancel. If the job then completes or fails all the same, the jobs of its calls are cancelled as they are made. That holds for as long as it is shown as running, so also during its last delivery, unless that is failing: there a cancel completes the job as it is.
+
+**Test.** `test_a_cancel_while_a_leg_commits_its_output_ends_the_chain` in `tests/coordinator/test_queue_calls.py`.

@@ -1,17 +1,11 @@
 # A job follows a control run and its branch, and silently lacks the control run's rows
 
-**Open.** `tests/known_issues/cases/follower-loses-parents-rows-to-its-branch/` shows it.
+Found by a model testing chains with delivery, branches and reruns. A job is branched and goes on. Each then appends a row to one table, the parent first. An analysis has `afterok` on both.
 
-Kind: wrong answer
-Rank: 2
-Area: Chains
-Promise: BS10, E1; `docs/batch-scripts.md`, "It gets all their lines"
-Trigger: A job is branched and goes on. Each then appends a row to one table, the parent first. An analysis has `afterok` on both.
-Expected: It reads `head control perturbed`.
-Got: It reads `head perturbed`, and completes.
-Cause: `_followed` in `coordinator/state/followed.py` lists the parent among the branch's `earlier_tries`. So `Merge` lets the branch's version replace all that the parent wrote, also after the checkpoint.
-Repeats: 2 of 2
-Control: Passes if the second job is no branch.
-Avoid: Take branches' files with `--input-from` and `{from}`.
-Made by: the new merge of chains. At the release the analysis fails and names the table.
-Found by: a model testing chains with delivery, branches and reruns
+**How it showed.** It reads `head perturbed`, and completes.
+
+**Cause,** as the code then stood. `_followed` in `coordinator/state/followed.py` lists the parent among the branch's `earlier_tries`. So `Merge` lets the branch's version replace all that the parent wrote, also after the checkpoint.
+
+**Fix.** `Lineage.parents` tells a branch from a rerun. A branch does not take the place of a parent that is followed too. Whichever of the two is merged first brings the lines from before the checkpoint. If they left different versions of a file, the follower fails and names it. So it does if both have appended to a file and only the parent has been fetched, since the receipts cannot tell how much of the branch that has brought.
+
+**Test.** `test_a_follower_of_a_branch_and_then_its_parent_gets_each_line_once` in `tests/end_to_end/test_chains_run_again.py`.

@@ -1,17 +1,17 @@
 # The user fetches and removes a completed side job, and the chain's later legs silently lack its changes
 
-**Open.** `tests/known_issues/cases/removed-side-job-loses-its-rows/` shows it.
+Found by a model testing chains with delivery, branches and reruns. A side job appends a row and completes. While leg 2 runs, the user fetches it to the directory and removes it.
 
-Kind: wrong answer
-Rank: 2
-Area: Chains
-Promise: U34, BS15; `docs/batch-scripts.md`, "gets the changes of its chain's side jobs that have ended"
-Trigger: A side job appends a row and completes. While leg 2 runs, the user fetches it to the directory and removes it.
-Expected: The removal is refused until leg 3 has the row, or leg 3 gets it all the same.
-Got: `removed 2`. Leg 3 reads the table without the row, and completes.
-Cause: `Dependencies._find_givers` protects side jobs only once a job is being gathered. `_side_jobs` in `coordinator/state/followed.py` passes over those that are gone.
-Repeats: 3 of 3
-Control: Passes without the removal.
-Avoid: Remove a side job only once a leg has started after its end.
-Made by: no fix
-Found by: a model testing chains with delivery, branches and reruns
+**How it showed.** `removed 2`. Leg 3 reads the table without the row, and completes.
+
+**Cause,** as the code then stood. `Dependencies._find_givers` protects side jobs only once a job is being gathered. `_side_jobs` in `coordinator/state/followed.py` passes over those that are gone.
+
+**Fix.** `refuse_removal_of_side_jobs` in `coordinator/state/legs.py` keeps a completed side job while a waiting job is to get it, or a leg that lacks it may yet submit another. A failed one is kept only for its rerun's sake.
+
+Refusing while any job beside it runs was rejected, since none of a driver's independent jobs could then be removed before the last has ended. So a job counts as a leg if a call of its has been reported, it has its submitter's name, or its script names `sbatch` or `qsub`. A leg of another name that submits only through a helper script is not seen until that call is reported.
+
+**Test.** `test_a_side_job_stays_until_its_chain_has_had_it_but_a_drivers_job_may_go` in `tests/end_to_end/test_chains_run_again.py`.
+
+**Cost.** Such a job's room is freed one leg later, and its removal looks once at each job that has not ended.
+
+**For users.** `remove` now refuses a completed side job until its chain's next job has started, or the chain has ended.

@@ -219,3 +219,12 @@ async def test_a_links_delivered_copy_is_set_aside_only_if_it_was_changed(top, t
     assert files_in(job.directory) == {"hist": "rain", "latest": "-> hist"} | (
         {"latest.yours": text} if text == "snow" else {}
     )
+
+
+async def test_a_dependency_on_an_array_means_each_members_newest_try(job):
+    members = [status_of(job, array_id="5", rerun_of=of) for of in ([], [], ["6"])]
+    members[1].id, members[2].id = "6", "7"
+    spec = JobSpec(programs=[Program(ranks=1, argv=["a"], executable="a")], inputs="", queue=QueueJob(queue="slurm"))
+    (request := Request("slurm")).follows = {"5": "ok"}
+    Needs([], [], {}, request).put_into(spec, {"5": members[:1]}, members)
+    assert spec.needs == ["5", "7"]

@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.client.test_workflow_queue import World
+from tests.support.call_statuses import called_as
 from towline.client.workflows import queue
 from towline.protocol.jobs import ENDED, JobSpec, Program
 from towline.protocol.queue_calls import alias_of
@@ -27,7 +28,7 @@ class Restorable(World):
 
     def new_job(self, alias=""):
         id, self.next_id, self.now = str(self.next_id), self.next_id + 1, self.now + 1
-        self.statuses[id] = replace(self.first, id=id, alias=alias, submitted_at=self.now)
+        self.statuses[id] = replace(self.first, id=id, submitted_at=self.now, **called_as(alias))
         return id
 
     def end_leg(self, id):

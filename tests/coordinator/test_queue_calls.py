@@ -91,3 +91,26 @@ def test_a_dependency_is_found_without_a_look_at_other_jobs(scene, monkeypatch):
     tables, legs = run_caller(scene, caller), [str(job) for job in range(33, 58)]
     assert [tables.specs[leg].needs[1:] for leg in legs] == [[], *([leg] for leg in legs[:-2]), legs[:-1]]
     assert caller in looked_at and looked_at.isdisjoint(others)
+
+
+def test_a_rerun_of_a_whole_chain_makes_each_leg_once_and_with_its_own_limit(scene):
+    call(scene)
+    run_caller(scene)
+    request = api.Rerun(key="again", ids=["2", "3"], max_time_s=9999.0)
+    assert scene.ask(request, Identity("user", scene.record("2").user)) == ["4"]
+    assert run_caller(scene, "4").specs["5"].max_time_s == 9999.0
+    assert scene.status("5").submitter == "4"  # though it has the first try's alias
+
+
+def test_a_cancel_while_a_leg_commits_its_output_ends_the_chain(scene):
+    call(scene)
+    caller = scene.submit(steps=3)
+    scene.until(lambda: scene.record(caller).exit is not None, step_s=0.001)
+    scene.ask(api.Cancel(ids=[caller]))
+    assert run_caller(scene, caller).jobs["3"].outcome == "cancelled"
+
+
+def test_a_job_with_afterany_says_that_it_waits_for_an_end(scene):
+    spec = replace(scene.users[0].specs[0], needs=["1"], queue=QueueJob(queue="slurm", follows={"1": "any"}))
+    [job] = scene.ask(api.Submit(key="any", specs=[spec], uploaded_to="a"), Identity("user", scene.record("1").user))
+    assert scene.status(job).reason == "it waits for job 1 to end"

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.simulation.world import TIMING
+from tests.support.call_statuses import called_as
 from tests.support.scene import Scene
 from towline.pilot.node.verdict import with_stderr
 from towline.protocol import api
@@ -165,9 +166,9 @@ def working(number, work_s, state="running", now="work", **fields):
 def test_an_array_goes_on_for_as_long_as_its_members_later_legs_do():
     first = [working(n, 100, "completed", None, name="gyre", member=n) for n in (1, 2, 3)]
     later = [
-        working(4, 50, name="gyre", member=1, alias="1000001001"),
-        working(5, 5, "paused", "outage", name="gyre", alias="1000002001"),
-        working(6, 50, name="plot", member=3, alias="1000003001"),
+        working(4, 50, name="gyre", member=1, **called_as("1000001001")),
+        working(5, 5, "paused", "outage", name="gyre", **called_as("1000002001")),
+        working(6, 50, name="plot", member=3, **called_as("1000003001")),
     ]
     ensemble = summarise(first, 1000, Legs(first + later))
     assert ensemble.counts == {"running": 1, "paused": 1, "completed": 1} and ensemble.ends_in_s is None

@@ -1,11 +1,14 @@
 """Reruns and branches of the jobs of a chain, and a second chain beside it."""
 
+import pytest
+
 from tests.end_to_end.test_directives import me  # noqa: F401
 from tests.end_to_end.test_stand_ins import sh  # noqa: F401
 from tests.support.command import shared_home  # noqa: F401
 from tests.support.lab import wait_until
 from towline.client import Client
 from towline.client.chains import descendants
+from towline.protocol.base import Refusal
 
 # ruff: noqa: F811
 
@@ -19,6 +22,11 @@ def printed(me, job):
     return wait_until(lambda: me("logs", job).stdout.split(), 300)
 
 
+def began(me, job):
+    """What a job that waits at a gate has printed. Only a checkpoint commits that."""
+    return wait_until(lambda: me("checkpoint", job) and me("logs", job).stdout.split(), 300)
+
+
 def open_gate(me, tmp_path, job):
     (tmp_path / "gate").write_text("control\n")
     me("put", job, tmp_path / "gate")
@@ -29,7 +37,7 @@ WAIT = "until [ -e gate ]; do sleep 0.2; done"
 
 def test_the_legs_of_branches_are_not_their_parents(me, sh, tmp_path):
     scripts(me, one=f"sbatch --parsable two; {WAIT}; cat gate", two="cat gate >>series")
-    [alias] = printed(me, parent := sh("sbatch --parsable one"))
+    [alias] = began(me, parent := sh("sbatch --parsable one"))
     me("checkpoint", parent)
     (tmp_path / "gate").write_text("perturbed\n")
     me("wait", branch := me("branch", parent, "--file", f"{tmp_path}/gate:gate").stdout.strip())
@@ -61,7 +69,7 @@ def test_a_later_leg_gets_the_rerun_of_a_side_job_that_its_chain_has_had(me, tmp
     scripts(me, side=fails_until(flags / "mended"), one="sbatch -d afterany:$(sbatch --parsable side) two")
     scripts(me, two=f"echo two | tee -a table; {WAIT}; sbatch --parsable three", three="cat table")
     me("wait", one := int(me("submit", "--env", f"TOWLINE_WRITABLE={flags}", "one").stdout))
-    printed(me, one + 2)
+    began(me, one + 2)
     (flags / "mended").touch()
     me("wait", me("rerun", one + 1).stdout.strip())
     open_gate(me, tmp_path, one + 2)
@@ -71,8 +79,9 @@ def test_a_later_leg_gets_the_rerun_of_a_side_job_that_its_chain_has_had(me, tmp
 
 
 def test_a_follower_of_branches_gets_their_parents_lines_once(me, tmp_path):
-    scripts(me, model="echo row | tee -a table; until [ -e gate.? ]; do sleep 0.2; done; cat gate.? >>table")
-    printed(me, parent := me("submit", "model").stdout.strip())
+    model = "echo row | tee -a table; until [ -e gate.? ]; do sleep 0.2; done; cat gate.? >>table"
+    scripts(me, model=f"#SBATCH -a 1%1\n{model}")
+    began(me, parent := me("submit", "model").stdout.strip())
     me("checkpoint", parent)
     (tmp_path / "gate").write_text("row\nmember{member}\n")
     ids = me("branch", parent, "--array", "1-3", "--template", f"{tmp_path}/gate:gate.{{member}}").stdout.split()
@@ -80,3 +89,54 @@ def test_a_follower_of_branches_gets_their_parents_lines_once(me, tmp_path):
     scripts(me, analysis=f"#SBATCH -d afterok:{':'.join(ids)}\nsort table")
     me("wait", analysis := me("submit", "analysis").stdout.strip())
     assert printed(me, analysis) == ["member1", "member2", "member3", *["row"] * 4]
+    assert f"job {ids[0]} completed" not in me("history", ids[1]).stdout  # the limit was the parent's alone
+
+
+def test_a_fetch_of_the_next_leg_tells_put_files_from_the_chains_work(me, tmp_path):
+    scripts(me, one=f"echo began; {WAIT}; sed -i s/put/edited/ edited; sbatch --parsable two", two="cat read edited")
+    for name in ("read", "edited"):
+        (me.cwd / name).write_text("mine"), (tmp_path / name).write_text("put\n")
+    began(me, one := me("submit", "one").stdout.strip())
+    me("put", one, tmp_path / "read", tmp_path / "edited"), open_gate(me, tmp_path, one), me("wait", one)
+    me("wait", two := printed(me, one)[-1]), me("fetch", two, ".")
+    assert printed(me, two) == ["put", "edited"]
+    assert [(me.cwd / name).read_text() for name in ("read", "edited", "edited.yours")] == ["mine", "edited\n", "mine"]
+
+
+def test_a_follower_of_a_branch_and_then_its_parent_gets_each_line_once(me, tmp_path):
+    scripts(me, model=f"echo spinup | tee -a table; {WAIT}; cat gate >>table; rm gate")
+    began(me, parent := me("submit", "model").stdout.strip())
+    me("checkpoint", parent)
+    (tmp_path / "gate").write_text("perturbed\n")
+    me("wait", branch := me("branch", parent, "--file", f"{tmp_path}/gate:gate").stdout.strip())
+    open_gate(me, tmp_path, parent), me("wait", parent)
+    scripts(me, analysis=f"#SBATCH -d afterok:{parent}:{branch}\nsort table")
+    me("wait", analysis := me("submit", "analysis").stdout.strip())
+    assert printed(me, analysis) == ["control", "perturbed", "spinup"]
+    me("fetch", parent, ".")  # the branch must not replace its lines then either
+    assert "which of those lines yours has" in me("wait", me("submit", "analysis").stdout.strip(), status=1).stderr
+
+
+def test_a_side_job_stays_until_its_chain_has_had_it_but_a_drivers_job_may_go(me, tmp_path):
+    scripts(me, side="echo side >>table", one="sbatch side; sbatch two", two=f"{WAIT}; sbatch --parsable three")
+    scripts(me, three=f"cat table; {WAIT}", driver="sbatch side; sbatch other", other=WAIT)
+    me("wait", one := int(me("submit", "one").stdout)), me("wait", one + 1)
+    with Client(me.home) as client, pytest.raises(Refusal, match="cannot be removed yet"):
+        client.remove([str(one + 1)])
+    open_gate(me, tmp_path, one + 2), me("wait", one + 2)
+    three = printed(me, one + 2)[-1]
+    assert printed(me, three) == ["side"]
+    me("remove", one + 1), me("cancel", three)
+    me("wait", driver := int(me("submit", "driver").stdout)), me("wait", driver + 1)
+    me("remove", driver + 1), me("cancel", driver + 2)
+
+
+def test_singleton_keeps_the_chains_of_members_with_templates_apart(me):
+    (me.cwd / "namelist").write_text("member{member}\n")
+    scripts(me, leg="cat namelist >>all; cat all; [ $(wc -l <all) -ge 3 ] || sbatch --parsable -d singleton leg")
+    for member, job in enumerate(me("submit", "--array", "1-2", "--template", "namelist", "leg").stdout.split(), 1):
+        for _ in range(2):
+            me("wait", job)
+            job = printed(me, job)[-1]
+        me("wait", job)
+        assert printed(me, job) == [f"member{member}"] * 3

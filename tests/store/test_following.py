@@ -263,3 +263,23 @@ def test_a_reruns_lines_take_the_place_of_the_first_trys_among_those_of_others(q
     leg = queue.submit(("append", TABLE, "leg"), after=[first])
     again = queue.submit(("append", TABLE, "good"), earlier_tries=[first.run.job])
     assert queue.submit(submitter=leg, **{kind: [again]}).read(TABLE) == ["first", "leg", "good"]
+
+
+@pytest.mark.parametrize("is_passed_on", [False, True])
+def test_of_two_side_jobs_versions_the_later_stays(queue, is_passed_on):
+    leg = queue.submit()
+    quick, full = (queue.submit(("rewrite", "d/a", text), submitter=leg) for text in ("quick", "full"))
+    leg = queue.submit(submitter=leg, beside=[quick] * is_passed_on)
+    assert queue.submit(submitter=leg, beside=[quick, full]).read("d/a") == ["full"]
+
+
+def test_a_first_try_that_has_not_written_a_file_does_not_make_its_reruns_lines_clash(queue):
+    first, other = queue.submit(), queue.submit(("append", TABLE, "other"))
+    again = queue.submit(("append", TABLE, "good"), earlier_tries=[first.run.job])
+    assert queue.submit(after=[first, other, again]).read(TABLE) == ["first", "other", "good"]
+
+
+def test_a_branch_does_not_replace_a_parent_that_is_followed_too(queue):
+    parent = queue.submit(("append", TABLE, "control"))
+    branch = queue.submit(("append", TABLE, "perturbed"), earlier_tries=[1], parents=[1])
+    assert queue.submit(after=[parent, branch]).read(TABLE) == ["first", "control", "perturbed"]

@@ -6,7 +6,6 @@ from typing import NamedTuple
 from towline.client.client import Client
 from towline.protocol.base import JobId
 from towline.protocol.jobs import JobStatus
-from towline.protocol.queue_calls import caller_of
 
 
 class Descendant(NamedTuple):
@@ -14,18 +13,13 @@ class Descendant(NamedTuple):
     submitter: JobId
 
 
-def is_leg(job: JobStatus) -> bool:
-    """Whether a script has submitted it, outside any branch. A branch repeats its parent's calls, and aliases."""
-    return bool(job.alias) and not job.branched_from
-
-
 def descendants(client: Client, ids: Collection[JobId]) -> list[Descendant]:
     """The other jobs that these have submitted, directly or not. Each comes after its submitter and all it follows."""
     known, found = set(ids), []
     for job in sorted(client.jobs(after=min(ids, key=int)) if ids else (), key=lambda job: int(job.id)):
-        if is_leg(job) and job.id not in known and (submitter := caller_of(job.alias)) in known:
+        if job.id not in known and job.submitter in known:
             known.add(job.id)
-            found.append(Descendant(job, submitter))
+            found.append(Descendant(job, job.submitter))
     return found
 
 

@@ -414,7 +414,10 @@ class Client:
         max_time_s: float | None = None,
         memory_per_rank_bytes: int | None = None,
     ) -> list[JobId]:
-        """Submits ended jobs again, with the inputs that they had, and with any limits that are given here."""
+        """Submits ended jobs again, with the inputs that they had, and with any limits that are given here.
+
+        One that another of them has submitted is left out, since the rerun of that one will submit it again.
+        """
         if not (named := self._run(find_ids(self._session, self.ids(ids)))):
             return []
         request = api.Rerun(key=_once(), ids=named, from_checkpoint=from_checkpoint)

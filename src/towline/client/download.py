@@ -25,7 +25,6 @@ from towline.host.tasks import batches, for_each
 from towline.protocol.api import GetJobs, Pin
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.jobs import ENDED, JobStatus
-from towline.protocol.queue_calls import caller_of
 from towline.protocol.snapshot import Snapshot, decode_snapshot
 from towline.store.api import Reader, StoreError
 from towline.store.tree import Progress, SubmitterPaths, Tree, read_tree
@@ -193,7 +192,7 @@ async def _write(session: Session, shared: Fetch, job: JobStatus, directory: Pat
             _confine(inputs.paths)
         if inputs.paths and inputs.paths.directory != root:  # in its own directory, the receipts tell the jobs apart
             await _identify(session, shared, list(map(str, inputs.had)))
-        if job.alias and not inputs.had:
+        if job.submitter and not inputs.had:
             part = dataclasses.replace(part, earlier_legs=await _earlier_legs(session, shared, job))
         if shared.replays:
             inputs.supplied, inputs.given = sorted(set(inputs.supplied).difference(inputs.given)), []
@@ -214,12 +213,12 @@ async def _identify(session: Session, shared: Fetch, ids: Sequence[JobId]) -> No
     for some in batches([id for id in ids if id not in shared.identities], _STATUSES_AT_ONCE):
         jobs = await session.leader.call(GetJobs(ids=list(some), missing_ok=True), list[JobStatus])
         shared.identities.update(dict.fromkeys(some, "") | {job.id: identity_of(job) for job in jobs})
-        shared.submitters.update((job.id, caller_of(job.alias)) for job in jobs if job.alias)
+        shared.submitters.update((job.id, job.submitter) for job in jobs if job.alias)
 
 
 async def _earlier_legs(session: Session, shared: Fetch, job: JobStatus) -> list[JobId]:
     """Back to the first, or to one that has been removed."""
-    legs = [caller_of(job.alias)]
+    legs = [job.submitter]
     for id in legs:
         await _identify(session, shared, [id])
         legs += filter(None, [shared.submitters.get(id)])

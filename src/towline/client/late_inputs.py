@@ -22,7 +22,6 @@ from towline.client.session import Session
 from towline.host.tasks import for_each
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.jobs import ENDED, JobStatus
-from towline.protocol.queue_calls import caller_of
 from towline.store.api import StoreError
 from towline.store.looks import SHAPE, shapes_of
 from towline.store.times import mtime_of
@@ -171,10 +170,10 @@ def _forked_chains(jobs: Sequence[JobStatus]) -> list[list[JobStatus]]:
     """The ended jobs that others have submitted, by chain. If none has submitted two, all are in order."""
     firsts, chains = dict[JobId, JobId](), defaultdict[JobId, list[JobStatus]](list)
     for job in sorted((job for job in jobs if job.alias), key=lambda job: int(job.id)):
-        firsts[job.id] = firsts.get(caller := caller_of(job.alias), caller)
+        firsts[job.id] = firsts.get(job.submitter, job.submitter)
         if job.state in ENDED and job.snapshot:
             chains[firsts[job.id]].append(job)
-    return [chain for chain in chains.values() if len({caller_of(job.alias) for job in chain}) < len(chain)]
+    return [chain for chain in chains.values() if len({job.submitter for job in chain}) < len(chain)]
 
 
 async def races(session: Session, jobs: Sequence[JobStatus]) -> dict[JobId, str]:

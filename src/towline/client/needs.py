@@ -127,8 +127,10 @@ def _named_by(word: str, jobs: dict[str, list[JobStatus]], own: Sequence[JobStat
 
 
 def _meant(word: str, named: list[JobStatus], own: Sequence[JobStatus]) -> list[JobStatus]:
-    """To a queue, the id of an array's first member stands for all of them."""
-    return [each for each in own if each.array_id == word] or named
+    """To a queue, the id of an array's first member stands for all of them. Each one's newest try is meant."""
+    members = [each for each in own if each.array_id == word]
+    repeated = {id for each in members for id in each.rerun_of}
+    return [each for each in members if each.id not in repeated] or named
 
 
 def _namesakes(spec: JobSpec, own: Sequence[JobStatus], received: Received, written: Sequence[Received]) -> list[JobId]:

@@ -61,12 +61,15 @@ async def _read_output(store: StoreClient, source: Source) -> Output:
     return await asyncio.to_thread(lambda: Output(Namespace(files), inputs, knows_inputs=bool(sites)).indexed())
 
 
-async def _files_of(reader: Reader, root: Digest) -> Tree:
+async def _snapshot_at(reader: Reader, root: Digest) -> Snapshot:
     try:
-        snapshot = msgspec.msgpack.decode(await reader.get_manifest(root), type=Snapshot)
+        return msgspec.msgpack.decode(await reader.get_manifest(root), type=Snapshot)
     except msgspec.DecodeError as error:
         raise StoreError(f"invalid output: {error}", "invalid") from None
-    return await read_tree(reader, snapshot.files)
+
+
+async def _files_of(reader: Reader, root: Digest) -> Tree:
+    return await read_tree(reader, (await _snapshot_at(reader, root)).files)
 
 
 async def _read_followed(store: StoreClient, job: Followed, top: bytes) -> Tracked:
@@ -75,7 +78,10 @@ async def _read_followed(store: StoreClient, job: Followed, top: bytes) -> Track
     async def read(tree: Stored) -> Tree:
         return await read_tree(store.reader(tree.sites), tree.root)
 
-    result = await _files_of(store.reader(job.result.sites), job.result.root) if job.result else None
+    result, put = None, {}
+    if job.result:
+        snapshot = await _snapshot_at(reader := store.reader(job.result.sites), job.result.root)
+        result, put = await read_tree(reader, snapshot.files), snapshot.put
     if result and not job.inputs.sites:  # they are destroyed, so each of its files counts as one that it wrote
         return await asyncio.to_thread(Tracked.after, job.run, result, None, Tree([]))
     inputs, first = await read(job.inputs), None
@@ -85,6 +91,7 @@ async def _read_followed(store: StoreClient, job: Followed, top: bytes) -> Track
         directory = os.path.normpath(os.path.join(top, os.fsencode(job.directory)))
         inputs.paths = (result or inputs).paths = SubmitterPaths(directory, directory)
     tracked = await asyncio.to_thread(Tracked.after, job.run, inputs, result, first)
+    await asyncio.to_thread(tracked.note_puts, job.run.job, put)
     if (point := job.branch_point) and point.sites:
         checkpoint = await _files_of(store.reader(point.sites), point.root)
         await asyncio.to_thread(tracked.note_branch_point, job.run.job, checkpoint)
@@ -101,12 +108,12 @@ async def _follow(store: StoreClient, order: GatherInputs, content: StoredConten
             return submitted
         own = await asyncio.to_thread(Tracked, submitted, order.submitted_ns, order.received)
     jobs = sorted(order.followed, key=lambda each: not each.is_named)  # so that a side job wins no clash
-    lacked = set[bytes]()
+    lacked, followed = set[bytes](), {each.run.job for each in jobs}
     for start in range(0, len(jobs), _OUTPUTS_AHEAD):
         some = jobs[start : start + _OUTPUTS_AHEAD]
         others = await together(_read_followed(store, each, own.files.directory) for each in some)
         for job, other in zip(some, others, strict=True):
-            merge, are_equal = Merge(own, other, job.run, is_named=job.is_named).run(), None
+            merge, are_equal = Merge(own, other, job.run, is_named=job.is_named, followed=followed).run(), None
             while files := await asyncio.to_thread(_next_to_compare, merge, are_equal):
                 are_equal = await content.are_equal(*files)
             if other.files.paths and other.files.paths.written:

@@ -10,3 +10,4 @@ class CallStatus(Record):
     command: str
     output: str  # these two are whole paths, or empty if only the job's variables could tell
     error: str
+    submitter: JobId = ""  # a rerun or a branch repeats a checkpoint's calls, so the alias may name another job

@@ -11,7 +11,6 @@ from msgspec.structs import replace
 from towline.protocol.base import JobId, Record
 from towline.protocol.jobs import ENDED, JobState, JobStatus
 from towline.protocol.lags import Lag, lags
-from towline.protocol.queue_calls import caller_of
 
 _MOVE_S = 60.0  # a member that has run, and has been queued for less than this, is taken to be moving
 
@@ -38,7 +37,7 @@ class Legs:
     def __init__(self, jobs: Iterable[JobStatus] = ()) -> None:
         self._lines: dict[JobId, list[JobStatus]] = {}  # by each of a line's jobs
         for job in sorted((job for job in jobs if job.member is not None or job.alias), key=lambda job: int(job.id)):
-            line = self._lines.get(caller_of(job.alias)) if job.alias else None
+            line = self._lines.get(job.submitter)
             if line and job.name == line[0].name and job.member in (None, line[0].member):
                 self._lines[job.id] = line
                 line.append(job)

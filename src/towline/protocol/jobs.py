@@ -286,6 +286,11 @@ class JobStatus(Record):
     last_output: LastOutput | None = None
     moves: int = 0  # how often it has gone on on other pilots. A retry is no move
 
+    @property
+    def submitter(self) -> JobId:
+        """The job whose script has submitted it, if any."""
+        return self.call.submitter if self.call else ""
+
 
 class StoryLine(Record):
     at: float  # Unix time

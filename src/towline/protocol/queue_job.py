@@ -98,6 +98,7 @@ class QueueJob(Record, omit_defaults=True):
     # The rest is set if another job has submitted this one, with `sbatch` or `qsub`.
     submitter: JobId = ""  # it is among `follows`, and this job starts from its final directory
     alias: str = ""  # the id that the call printed, before the job existed
+    filled_for: int | None = None  # the member with templates that began its chain, if one did
     script: bytes = b""  # as it was at the call
     from_login: bool = False  # it has `Submitter.login_env` in the place of the bundle's variables
     callers_umask: int | None = None

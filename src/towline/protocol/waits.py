@@ -14,9 +14,11 @@ class Held(Cause, frozen=True):
 class AwaitsJobs(Cause, frozen=True):
     jobs: str  # such as "jobs 1-300"
     at_least: int | None = None
+    may_fail: bool = False  # some of them need not complete
 
     def __str__(self) -> str:
-        how = "complete" if self.at_least is None else f"end, with at least {self.at_least} completed"
+        how = "end" if self.may_fail else "complete"
+        how = how if self.at_least is None else f"end, with at least {self.at_least} completed"
         return f"it waits for {self.jobs} to {how}"
 
 

@@ -133,6 +133,9 @@ class Lineage(msgspec.Struct, omit_defaults=True):
     tries: dict[int, list[int]] = {}  # for each rerun or branch in `Tree.had`, the jobs that it takes the place of
     forgotten: list[int] = []  # the jobs of which some writes are no longer in the history
     forgotten_shapes: dict[bytes, int] = {}  # of the paths that those have removed, each with its last time
+    parents: dict[int, list[int]] = {}  # for each branch in `tries`, those that it stems from. The nearest is last
+    side_jobs: list[int] = []  # those of `Tree.had` that no leg has named
+    put: dict[bytes, tuple[int, int]] = {}  # where a put or a branch has laid something: the job, and the time it got
 
 
 class Tree(msgspec.Struct):

@@ -5,7 +5,7 @@ For each path in the other's history, the first of these rules that fits decides
 2. If all the new writes are appends or changes of mode, they are applied to this directory's file. A file that the
    user has written since gets none that it has by a copy, and no earlier one if it was begun afresh.
 3. If this directory has a write that the other has not had, and the two versions differ, the merge is refused. Jobs'
-   output files and known caches are exempt, and the later one stays.
+   output files and known caches are exempt, and the later one stays. So does the later of two side jobs'.
 4. If the user's entry is not the one that the writers started from, and is newer than the write, it stays. If it is
    older than even their submission, it was moved there at an unknown time, and the merge is refused. So it is if
    the user edited it in between, since the write may build on the stale version.
@@ -15,7 +15,7 @@ No content is copied. Where two files must be compared, the merge yields them, a
 """
 
 import re
-from collections.abc import Generator, Iterable, Sequence
+from collections.abc import Collection, Generator, Iterable, Sequence
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -56,6 +56,9 @@ class _Had:
             return False not in self._has_forgotten
         return self.has_removals(job) or any(_is_among(job, each.without_removals) for each in self._receipts)
 
+    def has_fetched(self, job: int) -> bool:
+        return any(_is_among(job, (*each.whole, *each.without_removals)) for each in self._receipts)
+
     def has_part(self, job: int) -> bool:
         return job == FORGOTTEN and len(self._has_forgotten) > 1
 
@@ -92,8 +95,14 @@ class _Parts:
 
 
 class Merge:
-    def __init__(self, own: Tracked, other: Tracked, giver: Run, *, is_named: bool = True) -> None:
-        """Changes only `own`. A giver that nobody has named stops no job: in a clash, `own` keeps what it has."""
+    def __init__(
+        self, own: Tracked, other: Tracked, giver: Run, *, is_named: bool = True, followed: Collection[int] = ()
+    ) -> None:
+        """Changes only `own`. A giver that nobody has named stops no job: in a clash, `own` keeps what it has.
+
+        `followed` are all the jobs that `own` is being merged with.
+        """
+        self._followed = followed
         self._own, self._other, self._giver, self._is_named = own, other, giver, is_named
         self._ours, self._theirs = _Parts(own, other.lineage.forgotten), _Parts(other, own.lineage.forgotten)
         self._delivered = Patterns(giver.delivered)
@@ -115,8 +124,11 @@ class Merge:
         self._link_again()
         if len(own.files.entries) > MAX_ENTRIES:
             raise Refusal(f"with the output of job {self._giver.job}, it would have more than {MAX_ENTRIES:,} files")
-        own.had |= other.had
         ours, theirs = own.lineage, other.lineage
+        side_jobs = (other.had.intersection(theirs.side_jobs) if self._is_named else other.had) - own.had
+        ours.side_jobs, ours.parents = sorted(side_jobs.union(ours.side_jobs)), ours.parents | theirs.parents
+        own.had |= other.had
+        ours.put = dict(sorted([*ours.put.items(), *theirs.put.items()], key=lambda each: each[1][1]))
         ours.tries, ours.forgotten = ours.tries | theirs.tries, sorted({*ours.forgotten, *theirs.forgotten})
         ours.forgotten_shapes = dict(sorted([*ours.forgotten_shapes.items(), *theirs.forgotten_shapes.items()]))
 
@@ -130,7 +142,7 @@ class Merge:
         mine, here = own.history.get(path), own.at(path)
         if not (mine or own.files.travels(path)):  # it is only passed on
             return self._put(path, there, theirs)
-        tries = {job for write in news for job in self._other.lineage.tries.get(write.job, ()) if had.has(job)}
+        tries = self._replaced_tries(news, mine, had)
         if tries and news[0].is_append and self._drop_lines_of(tries, path, theirs):
             mine, here, tries = own.history[path], own.at(path), set()
         users = (mine.base if mine.writes[0].is_append else None) if mine else here
@@ -144,7 +156,7 @@ class Merge:
                 return
         rivals = self._rivals(path, theirs, tries)
         if writers := [write for write in rivals if write.start < write.end or not write.is_append]:
-            if not (yield from self._wins(path, there, theirs, writers[-1])):
+            if not (yield from self._wins(path, there, theirs, writers)):
                 return
         elif users and (yield from self._users_stays(path, users, there, theirs, news, has_had_a_try=bool(tries))):
             return
@@ -153,6 +165,15 @@ class Merge:
         if isinstance(there, File) and (mode := mode_after(rivals, there.mode)) != there.mode:
             there = replace(there, mode=mode)
         self._put(path, there, theirs)
+
+    def _replaced_tries(self, news: list[Write], mine: History | None, had: _Had) -> set[int]:
+        """Those of the writers' earlier tries that may have written here. A parent that is followed too is no such."""
+        own, theirs = self._own, self._other.lineage
+        tries = {job for write in news for job in theirs.tries.get(write.job, ()) if had.has(job)}
+        parents = {job for write in news for job in theirs.parents.get(write.job, ())}
+        tries -= {job for job in parents if job in own.had or job in self._followed}
+        writers = {write.job for write in mine.writes} if mine and tries else set()
+        return {job for job in tries if writers & {job, FORGOTTEN} or had.has_fetched(job)}
 
     def _drop_lines_of(self, tries: set[int], path: bytes, theirs: History) -> bool:
         """Makes way for a rerun's lines in a file that other jobs have added to. Returns whether it has."""
@@ -189,10 +210,11 @@ class Merge:
         had = self._theirs.at(path)
         return [write for write in mine.writes if not had.has(write.job) and write.job not in tries]
 
-    def _wins(self, path: bytes, there: Named | None, theirs: History, rival: Write) -> Comparing[bool]:
-        here, write = self._own.at(path), theirs.writes[-1]
+    def _wins(self, path: bytes, there: Named | None, theirs: History, rivals: list[Write]) -> Comparing[bool]:
+        here, write, rival = self._own.at(path), theirs.writes[-1], rivals[-1]
         is_exempt = theirs.is_log or self._own.history[path].is_log or KNOWN_CACHE.fullmatch(shown(path))
-        if is_exempt or (isinstance(here, Directory) and isinstance(there, Directory)):
+        are_side_jobs = not self._is_named and {each.job for each in rivals}.issubset(self._own.lineage.side_jobs)
+        if is_exempt or are_side_jobs or (isinstance(here, Directory) and isinstance(there, Directory)):
             return write.at_ns > rival.at_ns
         if (yield from _are_equal(here, there)):
             return False
@@ -266,15 +288,20 @@ class Merge:
             due = yield from self._due_after_user(path, users, there, theirs, news)
             if not due:
                 return
-        self._grow(path, here, there, theirs, [self._less_inherited(write, mine) for write in due])
+        self._grow(path, here, there, theirs, [self._less_inherited(write, mine, had) for write in due])
 
-    def _less_inherited(self, write: Write, mine: History | None) -> Write:
-        """The branches of one job all begin with its lines, which only the first brings."""
-        if not (write.inherited and mine):
-            return write
-        (start, end), parent = write.inherited, self._other.lineage.tries.get(write.job, [])[-1:]
-        siblings = (each for each in mine.writes if self._own.lineage.tries.get(each.job, [])[-1:] == parent)
+    def _less_inherited(self, write: Write, mine: History | None, had: _Had) -> Write:
+        """The branches of one job all begin with its lines, which only the first brings, or that job itself."""
+        parents = self._own.lineage.parents
+        writes = mine.writes if mine and parents else []
+        if not write.inherited:
+            branches = (each for each in writes if parents.get(each.job, [])[-1:] == [write.job])
+            held = max((each.inherited[1] for each in branches if each.inherited), default=0)
+            return replace(write, start=min(write.end, write.start + held))
+        (start, end), parent = write.inherited, self._other.lineage.parents.get(write.job, [])[-1:]
+        siblings = (each for each in writes if parents.get(each.job, [])[-1:] == parent)
         held = min(end, max([start, *(each.inherited[1] for each in siblings if each.inherited)]))
+        held = end if any(map(had.has, parent)) else held
         return replace(write, start=min(write.end, write.start + held - start), inherited=(held, end))
 
     def _due_after_user(

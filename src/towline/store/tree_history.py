@@ -11,7 +11,7 @@ import itertools
 import os
 import re
 from collections import Counter, defaultdict
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -36,6 +36,7 @@ class Run:
     logs: Collection[bytes] = ()  # the paths of its script's output and errors
     earlier_tries: Sequence[int] = ()  # the jobs that it is a rerun or a branch of
     delivered: Sequence[str] = ()  # the patterns of its deliveries
+    parents: Sequence[int] = ()  # those of `earlier_tries` that it is a branch of
     # These two are for inputs that an earlier release has gathered, which have no history.
     ancestors: Sequence[int] = ()
     credited: int = 0  # the one of those that stands for all as a writer
@@ -90,6 +91,8 @@ class Tracked:
         self.is_result = True
         if run.earlier_tries:
             self.lineage.tries = self.lineage.tries | {run.job: list(run.earlier_tries)}
+        if run.parents:
+            self.lineage.parents = self.lineage.parents | {run.job: list(run.parents)}
         if first is None:
             self._credit_given(run, inputs)
         else:
@@ -100,6 +103,11 @@ class Tracked:
             if (path := self.files.resolve(os.path.join(self.files.directory, log))) in self.history:
                 self.history[path] = replace(self.history[path], is_log=True)
         return self
+
+    def note_puts(self, job: int, put: Mapping[bytes, int]) -> None:
+        """`put` is as in `Snapshot`. Later jobs get these like the job's own writes, but a fetch tells them apart."""
+        laid = {os.path.join(self.files.directory, path): (job, time_ns) for path, time_ns in put.items()}
+        self.lineage.put = {path: each for path, each in (self.lineage.put | laid).items() if path in self.history}
 
     def note_branch_point(self, job: int, checkpoint: Tree) -> None:
         """Records how much of each of that job's appends its parent had made."""

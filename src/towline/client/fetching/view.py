@@ -130,6 +130,7 @@ class View:
         self._inherited: Items = {}  # the inputs that take the place of the destination's version whole
         self.lacking: set[bytes] = set()  # the paths at which the destination lacks an earlier job's change
         self.carried: dict[bytes, list[int]] = {}  # by file: the earlier jobs whose lines come with it
+        self._earlier_put: dict[bytes, int] = {}  # like `Snapshot.put`, for the jobs that this one follows
         if had_in and inputs.history:
             self._take_back(inputs, had_in)
         if paths and paths.written:
@@ -151,6 +152,10 @@ class View:
     def _take_back(self, inputs: Tree, had_in: Callable[[bytes], Mapping[int, Had]]) -> None:
         """Makes `before` what the destination holds: see `inherited.py`."""
         before, forgotten = dict(self.before), inputs.lineage.forgotten if inputs.lineage else []
+        for path, (job, time_ns) in inputs.lineage.put.items() if inputs.lineage else ():
+            is_as_laid = path in before and before[path].entry.mtime_ns == time_ns
+            if is_as_laid or had_in(os.path.dirname(path)).get(job, Had.NOTHING) < Had.ALL_BUT_REMOVALS:
+                self._earlier_put[path] = time_ns
         for path, history in sorted(inputs.history.items()):
             item, (parent, _, name) = before.get(path), path.rpartition(b"/")
             if item and item.inode in self._given:
@@ -206,7 +211,7 @@ class View:
         for path, item in wanted.items():
             item.was_only_appended_to &= item.inode not in self._supplied
             item.source = self._source_of(item, sent.get(path))
-        for name, time_ns in put.items():
+        for name, time_ns in {**self._earlier_put, **put}.items():
             path = os.path.join(self.directory if not self._paths else self._paths.directory, name)
             real = self._moved(path) if self._is_inside(path) else path
             if not (laid := wanted.get(real)) or laid.is_same(sent.get(real)):

@@ -1,12 +1,10 @@
 """Enters the jobs in the ledger that its jobs have submitted, so that every command chooses among the whole chain."""
 
-from towline.client.chains import is_leg
 from towline.client.client import Client
 from towline.client.workflows.ledger import Cursor, Entry, Ledger
 from towline.client.workflows.restored import reopen
 from towline.protocol.base import JobId
 from towline.protocol.jobs import JobStatus
-from towline.protocol.queue_calls import caller_of
 
 
 def ids_in_row(id: str, member: int | None) -> dict[str, str]:
@@ -19,12 +17,12 @@ def adopt_submitted(client: Client, ledger: Ledger) -> list[Entry]:
     if not (ids := ledger.ids()):
         return []
     jobs = _new_jobs(client, ledger, cursor := ledger.cursor(), ids)
-    caller_ids = sorted({caller_of(job.alias) for job in jobs if job.alias}.intersection(ids))
+    caller_ids = sorted({job.submitter for job in jobs}.intersection(ids))
     callers = {job.id: job for job in client.jobs(caller_ids, missing_ok=True)} if caller_ids else {}
     adopted = reopen(client, ledger, [*callers.values(), *jobs])
     with ledger.moving_cursor():
-        for job in filter(is_leg, jobs):
-            known, caller = ledger.get(job.id), ledger.get(caller_of(job.alias))
+        for job in (job for job in jobs if job.submitter):
+            known, caller = ledger.get(job.id), ledger.get(job.submitter)
             if caller and caller.id in callers and not caller.is_of(callers[caller.id]):
                 continue
             if caller and not (known and known.submitted_at == job.submitted_at):

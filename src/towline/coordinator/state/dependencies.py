@@ -138,7 +138,8 @@ class Dependencies:
     def _track(self, job: Job) -> _Waiting:
         if (waiting := self._waiting.get(job.id)) is None:
             spec = self._context.tables.specs[job.id]
-            obstacle = waits.AwaitsJobs(_jobs(spec.needs), spec.needs_at_least)
+            may_fail = bool(spec.queue and set(spec.queue.follows.values()) - {"ok"})
+            obstacle = waits.AwaitsJobs(_jobs(spec.needs), spec.needs_at_least, may_fail)
             givers = {name for taken in spec.input_from for name in taken.jobs}
             waiting = self._waiting[job.id] = _Waiting(set(spec.needs), obstacle, givers)
             if problem := why_not_followed(self._context, spec):
@@ -225,7 +226,7 @@ class Dependencies:
         spec = _without(asked, waiting.missing)
         givers, sources = self._find_givers(job, spec, waiting), []
         if givers.awaited:
-            waiting.obstacle = waits.AwaitsJobs(_jobs(givers.awaited))
+            waiting.obstacle = waits.AwaitsJobs(_jobs(givers.awaited), may_fail=True)
             return
         for name, followed in givers.ended.items():
             if replication.is_lost((followed.result or followed.inputs).root):

@@ -102,7 +102,7 @@ def _side_jobs(context: Context, job: Job, submitter: JobId, followed: set[JobId
         call = submission_name(caller.user, key_of_call(caller, index))
         if call != job.origin and (submission := tables.submissions.get(call)):
             names += submission.jobs
-    others = _newest_tries(context, [name for name in names if name not in followed])
+    others = newest_tries(context, [name for name in names if name not in followed])
     return [
         (other, other.id in had)
         for other in others
@@ -110,7 +110,7 @@ def _side_jobs(context: Context, job: Job, submitter: JobId, followed: set[JobId
     ]
 
 
-def _newest_tries(context: Context, names: list[JobId]) -> list[Job]:
+def newest_tries(context: Context, names: list[JobId]) -> list[Job]:
     """For jobs that scripts have submitted. A rerun has the alias of the job that it repeats."""
     tables = context.tables
     newest = {job.id: job for job in filter(None, map(tables.jobs.get, names))}
@@ -127,7 +127,7 @@ def _followed(context: Context, replication: Replication, job: Job, taker: JobSp
     spec = context.tables.specs[job.id]
     run = Run(int(job.id), int(job.submitted_at * 1e9), int(job.state.at * 1e9))
     parents = [each.parent for each in spec.branchings] if job.branch_point else []  # later legs have them too
-    run.earlier_tries = list(map(int, job.rerun_of + parents))
+    run.earlier_tries, run.parents = list(map(int, job.rerun_of + parents)), list(map(int, parents))
     run.delivered = [each.pattern for each in spec.deliveries]
     result = replication.stored(job.result) if job.result else None
     directory = spec.input_path.removeprefix(taker.input_path).lstrip("/") or "."

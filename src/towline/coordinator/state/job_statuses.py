@@ -51,7 +51,8 @@ class JobStatuses:
         before = getattr(self._context.tables.specs.get(str(int(job.id) - 1)), "queue", None)
         is_same = before and before.alias == queue.alias and before.follows == queue.follows
         follows = None if is_same else queue.follows
-        return CallStatus(follows=follows, command=queue.command, output=path(queue.output), error=path(queue.error))
+        output, error = path(queue.output), path(queue.error)
+        return CallStatus(follows=follows, command=queue.command, output=output, error=error, submitter=queue.submitter)
 
     def status(self, job: Job) -> JobStatus:
         spec, stored = self._context.tables.specs[job.id], self._replication.stored

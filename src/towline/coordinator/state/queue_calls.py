@@ -22,6 +22,7 @@ from towline.protocol import stops
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.causes import Failure
 from towline.protocol.job_names import as_ranges
+from towline.protocol.jobs import JobSpec
 from towline.protocol.queue_calls import CALLER, SubmitCall, Withdrawal, first_member_behind, is_alias, unpack
 from towline.protocol.queue_ids import QueueId, parse_id
 from towline.protocol.queue_job import Ending, QueueJob, dependencies_of
@@ -34,6 +35,13 @@ _DEPENDENCIES_PER_JOB = 50  # so many count as much as one job in the work of a 
 def _ends_its_chain(cause: stops.StopCause | None) -> bool:
     """No script counts on such a failure. Its next leg would meet the same one, and so on for ever."""
     return cause.is_refusal if isinstance(cause, Failure) else isinstance(cause, _WOULD_RECUR)
+
+
+def _filled_for(spec: JobSpec) -> int | None:
+    """The member whose templates the job's directory was filled from. Each such member has a copy of its own."""
+    if spec.queue and spec.queue.submitter:
+        return spec.queue.filled_for
+    return spec.member if spec.made and spec.made.templates else None
 
 
 class _Catalogs:
@@ -89,10 +97,14 @@ class QueueCalls:
         self._end_chain(job, 0)
 
     def _end_chain(self, job: Job, first: int) -> None:
-        """If the job's end calls for it, fails the jobs of its calls from the `first` on."""
-        if isinstance(job.state, Ended) and _ends_its_chain(job.state.cause):
+        """If the job's end calls for it, ends the jobs of its calls from the `first` on."""
+        user = job.cancel_asked_by if job.outcome != "cancelled" else ""  # or else `Dependencies` sees to it
+        if isinstance(job.state, Ended) and (user or _ends_its_chain(job.state.cause)):
+            end: events.Event = events.CannotRun(stops.ChainEnded(job.id))
+            if user:
+                end = events.TerminationWanted("cancelled", stops.Cancelled(user))
             for made in (each for index in range(first, job.calls_taken) for each in self._waiting_of(job, index)):
-                self._context.apply(made, events.CannotRun(stops.ChainEnded(job.id)))
+                self._context.apply(made, end)
 
     def _take(self, job: Job, calls: Sequence[bytes]) -> None:
         for index in range(job.calls_taken, len(calls)):
@@ -127,7 +139,9 @@ class QueueCalls:
         follows, one_must_fail, unknown = self._followed(job, call)
         spec = replace(call.spec, inputs=own.inputs, bundle=own.bundle, datasets=own.datasets, needs=list(follows))
         spec.deliveries, spec.branchings = own.deliveries, own.branchings  # a branch repeats its parent's calls
+        spec.max_time_s = own.max_time_s  # a rerun may have raised it since the call
         spec.queue = replace(queue, follows=follows, one_must_fail=one_must_fail, submitter=job.id)
+        spec.queue.filled_for = _filled_for(own)
         specs = [replace(spec, member=member) for member in call.members] or [spec]
         problem = f"it depends on job {unknown[0][:80]}, which is none of yours" if unknown else ""
         try:
@@ -160,10 +174,11 @@ class QueueCalls:
 
     def _namesakes(self, catalog: Catalog, caller: Job, name: str) -> Iterator[JobId]:
         tables = self._context.tables
-        line = tables.specs[caller.id].branchings
+        line, member = tables.specs[caller.id].branchings, _filled_for(tables.specs[caller.id])
         for other in filter(None, map(tables.jobs.at_hand, catalog.groups(caller.user, [name]).above(0))):
             spec = tables.specs[other.id]
-            if (spec.name, spec.branchings) == (name, line) and self._is_news(other, caller):
+            is_apart = member is not None and _filled_for(spec) not in (None, member)
+            if (spec.name, spec.branchings) == (name, line) and not is_apart and self._is_news(other, caller):
                 yield other.id
 
     def _is_news(self, namesake: Job, caller: Job) -> bool:

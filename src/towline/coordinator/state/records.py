@@ -254,6 +254,7 @@ class Job(Record, omit_defaults=True):
     signals_sent_at: list[float] = []
     timesheet: Timesheet | None = None  # None while it only waits, so that a long queue takes no more memory
     last_line: PrintedLine | None = None  # of the incarnations that are over
+    cancel_asked_by: str = ""  # see `events.CancelAsked`
 
     @property
     def origin(self) -> str:

@@ -11,6 +11,7 @@ from towline.coordinator.state.agents import Agents
 from towline.coordinator.state.committed_statuses import CommittedStatuses
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.dependencies import check_needs
+from towline.coordinator.state.legs import may_outlast_cancel, refuse_removal_of_side_jobs, without_descendants
 from towline.coordinator.state.lifecycle import Lifecycle
 from towline.coordinator.state.machine import events
 from towline.coordinator.state.records import Job
@@ -138,6 +139,9 @@ class UserRequests:
         return None
 
     def _cancel(self, who: Identity, job: Job) -> None:
+        if may_outlast_cancel(self.context, job):
+            self.context.apply(job, events.CancelAsked(who.name))
+            self.context.promise(job.id)
         if self.context.apply(job, events.DeliveryGivenUp()):
             self.context.promise(job.id)
         self.context.apply(job, events.TerminationWanted("cancelled", Cancelled(who.name)))
@@ -213,6 +217,7 @@ class UserRequests:
         jobs = self._ended(who, request.ids, "run again")
         if others := next((job for job in jobs if job.user != who.name), None):
             raise Refusal(f"only {others.user} can rerun job {others.id}, since the rerun would be yours", "denied")
+        named, jobs = jobs, without_descendants(self.context, jobs)
         changes = {"max_time_s": request.max_time_s, "memory_per_rank_bytes": request.memory_per_rank_bytes}
         changes = {name: value for name, value in changes.items() if value is not None}
         specs = [replace(self.context.tables.specs[job.id], **changes) for job in jobs]
@@ -233,7 +238,7 @@ class UserRequests:
                     f"job {job.id} did without job {min(lacked, key=int)}, and its rerun would too. Rerun it by itself,"
                     " or else rerun the others and submit it again"
                 )
-        for job in jobs:  # the rerun delivers to the same places
+        for job in named:  # the rerun delivers to the same places
             self.context.apply(job, events.DeliveryGivenUp())
         starts = [events.Continued(job) if request.from_checkpoint else branches.start_again(job) for job in jobs]
         reruns = [job.id for job in jobs]
@@ -295,6 +300,7 @@ class UserRequests:
             self.lifecycle.dependencies.refuse_removal(job)
             if job.holds_slots:
                 raise Refusal(f"the ranks of job {job.id} are still being stopped; try again shortly", "busy")
+        refuse_removal_of_side_jobs(self.context, jobs)
         for job in jobs:
             self.context.apply(job, events.TerminationOver(BeingRemoved()))
             note_removal(tables, job)

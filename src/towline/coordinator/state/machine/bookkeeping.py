@@ -176,6 +176,10 @@ def keep_calls(change: Change, event: events.CallsLeft) -> None:
     change.job.counted_calls = event.calls
 
 
+def note_cancel(change: Change, event: events.CancelAsked) -> None:
+    change.job.cancel_asked_by = event.user
+
+
 def count_call(change: Change, event: events.CallTaken) -> None:
     change.job.calls_taken += 1
     if change.job.calls_taken >= len(change.job.counted_calls):

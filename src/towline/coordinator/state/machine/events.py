@@ -163,6 +163,12 @@ class CallsLeft(Event):
     calls: list[bytes]
 
 
+class CancelAsked(Event):
+    """It may still complete or fail, if its script is over by now. Its chain ends all the same."""
+
+    user: str
+
+
 class CallTaken(Event):
     """The next of its calls of `sbatch` or `scancel` has been carried out."""
 
