@@ -25,7 +25,7 @@ def short_memory(monkeypatch):
 
 
 def test_each_job_of_a_random_graph_sees_what_one_directory_would_show_it():
-    for seed in seeds(600):
+    for seed in (*seeds(600), 1230, 1597, 3560, 4085):  # in these, rows come back out of order
         queue, graph = Queue(), draw_graph(seed, 9)
         for number, job in enumerate(graph):
             for each in job.returns:
@@ -48,6 +48,13 @@ def test_so_it_does_if_the_user_copies_back_rewrites_or_adds_to_a_file_of_unfetc
         if later := ["later"] * (draw.random() < 0.5):
             queue.submit(("append", TABLE, "later"), submitter=queue.jobs[-1])
         assert queue.submit(after=queue.jobs[-1:]).read(TABLE) == users + rows[copied:] * bool(copied) + later, seed
+
+
+def test_a_file_that_the_user_has_touched_gets_the_rows_of_each_job_that_is_named(queue):
+    one = queue.submit(("append", TABLE, "one"))
+    two = queue.submit(("append", TABLE, "two"), after=[one])
+    queue.directory.rewrite(TABLE, "first")
+    assert queue.submit(after=[one, two]).read(TABLE) == ["first", "one", "two"]
 
 
 def test_a_copy_stands_for_only_one_of_two_equal_rows(queue):

@@ -316,19 +316,21 @@ class Merge:
         if look_of(users) == look_of(there) and (yield from _are_equal(users, there)):
             return rest
         has_start = yield from _have_same_bytes(users, there, 0, start_bytes)
-        if self._has_had_others(path):  # their lines may be equal to these, and their fetch has moved the file's time
+        fetched = [write for write in theirs.writes if self._ours.at(path).has_fetched(write.job)]
+        # Lines that have come back out of this order may be equal to these, and their fetch has moved the file's time.
+        if self._has_had_others(path) or fetched != theirs.writes[: len(fetched)]:
             if not (has_start or theirs.is_log):
                 raise self._in_doubt(path, older[0], "whether yours was begun afresh before or after that")
             return news
         if not has_start:
             return rest
-        held_bytes = first_bytes = older[0].start
+        held_bytes = first_bytes = news[0].start
         for write in older if self._own.copied_bytes.get(path, 0) <= first_bytes else ():
             end = min(write.end, users.size_bytes)
-            if end <= write.start or not (yield from _have_same_bytes(users, there, write.start, end)):
+            if not held_bytes == write.start < end or not (yield from _have_same_bytes(users, there, write.start, end)):
                 break
             held_bytes = self._own.copied_bytes[path] = end
-        if held_bytes == 0 or users.size_bytes < first_bytes:
+        if held_bytes == 0 or (fetched and users.size_bytes < fetched[-1].end):
             return rest
         cut = (replace(write, start=min(write.end, max(write.start, held_bytes))) for write in news)
         return [write for write in cut if write.start < write.end or write.mode >= 0]
