@@ -110,7 +110,7 @@ def test_a_later_leg_misses_a_file_that_was_made_during_the_first(jobs):
     first = jobs.submit(f'{GATE}; sbatch -o second --wrap "[ ! -e STOP ]"')
     jobs.sh("touch STOP")
     assert jobs.outcome(jobs.let_end(first)) == ("COMPLETED", "")
-    wait_until(lambda: not jobs.sh("squeue -h"), 300)
+    wait_until(lambda: not jobs.sh(f"squeue -h -j {int(first) + 1}"), 300)  # other tests leave jobs behind
     assert "/STOP in vain" in jobs.sh("cat second")
 
 
