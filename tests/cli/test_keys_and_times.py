@@ -71,3 +71,11 @@ def test_the_times_of_an_input_and_of_standard_input_count(towline, client, data
         os.utime(path, (1e9, 1e9))
         with pytest.raises(Refusal, match=words):
             client.submit(job)
+
+
+def test_the_time_of_the_folder_for_temporary_files_does_not_count(towline, client, data, monkeypatch):
+    monkeypatch.setattr("tempfile.tempdir", str(data))
+    job = job_of(towline, ["date", "-r", str(data)], key="temporary")
+    assert client.wait(ids := client.submit(job))[0].state == "completed"
+    os.utime(data, (1e9, 1e9))
+    assert client.submit(job) == ids

@@ -12,6 +12,7 @@ import itertools
 import os
 import re
 import stat
+import tempfile
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import TypeVar
@@ -172,6 +173,8 @@ def _is_same(look: Look, now: Look) -> bool:
 
 
 def _is_redated(look: Look, now: Look) -> bool:
+    if look.kind == "directory" and look.path == os.path.realpath(tempfile.gettempdirb()):
+        return False  # any program changes its time, and so does a submission
     has_new_change_time = look.version and now.version and look.version[1] != now.version[1]
     return bool(has_new_change_time) or look.mtime_ns not in (None, now.mtime_ns)
 
