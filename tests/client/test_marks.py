@@ -11,6 +11,7 @@ from towline.client.fetching.destination import Fetch, Part, write_job
 from towline.client.fetching.following import Chain
 from towline.client.fetching.receipts import left_by_checkpoints, received_by, received_throughout, write_receipts
 from towline.client.needs import Needs
+from towline.protocol.base import Refusal
 from towline.protocol.jobs import JobSpec, JobStatus, Program, Stored
 from towline.protocol.queue_job import QueueJob, Received
 from towline.store.tree import read_tree
@@ -228,3 +229,36 @@ async def test_a_dependency_on_an_array_means_each_members_newest_try(job):
     (request := Request("slurm")).follows = {"5": "ok"}
     Needs([], [], {}, request).put_into(spec, {"5": members[:1]}, members)
     assert spec.needs == ["5", "7"]
+
+
+@pytest.mark.parametrize("mirrors", [False, True])
+@pytest.mark.parametrize("row", ["two", "other"])
+async def test_a_leg_that_is_made_again_after_a_restore_adds_its_row_only_once(top, mirrors, row):
+    async def leg(id, row, at):
+        job = await played(top, "", f"echo {row} >> table", appended="table", name=f"{id} {at} in")
+        job.inputs.had = [1]
+        return job
+
+    first = await played(top, "echo head > table", "touch began", name="1 1.0 in")
+    await fetch(first, status=status_of(first, ended_at=2.0), mirrors=mirrors)
+    lost, again = await leg(2, "two", 2.0), await leg(7, row, 8.0)
+    await fetch(lost, status=status_of(lost, at=2.0, ended_at=3.0), mirrors=mirrors)
+    await fetch(first, status=status_of(first, ended_at=8.0), mirrors=mirrors)
+    status = status_of(again, at=8.0, ended_at=9.0)
+    if row == "other":
+        with pytest.raises(Refusal, match="was restored"):
+            await fetch(again, status=status, mirrors=mirrors)
+        await fetch(again, status=status, on_conflict="replace")
+    await fetch(again, status=status, mirrors=mirrors)
+    last = await leg(8, "three", 9.0)
+    await fetch(last, status=status_of(last, at=9.0, ended_at=10.0), mirrors=mirrors)
+    assert files_in(first.directory)["table"] == f"head {row} three"
+
+
+async def test_a_job_that_comes_back_a_second_time_replaces_its_own_file(top):
+    job = await played(top, "", "echo lost > result", "echo again > result")
+    again = job.versions.pop()
+    await fetch(job, status=status_of(job, ended_at=2.0), mirrors=True, replays=True)
+    job.versions.append(again)
+    assert await fetch(job, status=status_of(job, ended_at=3.0), mirrors=True, replays=True) == []
+    assert files_in(job.directory) == {"result": "again"}

@@ -190,7 +190,8 @@ async def _write(session: Session, shared: Fetch, job: JobStatus, directory: Pat
             if (outside := await asyncio.to_thread(branch_writes.written_outside, inputs, output)).entries:
                 await write_job(shared, output_reader, identity, Tree([]), outside, directory / branch_writes.FOLDER)
             _confine(inputs.paths)
-        if inputs.paths and inputs.paths.directory != root:  # in its own directory, the receipts tell the jobs apart
+        # A directory that has had each earlier job by itself can tell by its receipts which they were, and their ends.
+        if inputs.paths and (inputs.paths.directory != root or not shared.mirrors):
             await _identify(session, shared, list(map(str, inputs.had)))
         if job.submitter and not inputs.had:
             part = dataclasses.replace(part, earlier_legs=await _earlier_legs(session, shared, job))
@@ -213,6 +214,7 @@ async def _identify(session: Session, shared: Fetch, ids: Sequence[JobId]) -> No
     for some in batches([id for id in ids if id not in shared.identities], _STATUSES_AT_ONCE):
         jobs = await session.leader.call(GetJobs(ids=list(some), missing_ok=True), list[JobStatus])
         shared.identities.update(dict.fromkeys(some, "") | {job.id: identity_of(job) for job in jobs})
+        shared.ends_at.update((int(job.id), job.ended_at) for job in jobs if job.ended_at)
         shared.submitters.update((job.id, job.submitter) for job in jobs if job.alias)
 
 

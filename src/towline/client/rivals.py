@@ -120,10 +120,17 @@ class Rivals:
         with self._database as database:
             database.execute("BEGIN IMMEDIATE")
             if not self.has(job.id, job.submitted_at, job.ended_at):  # another poll may have been quicker
-                self._forget("job = ?", id)
+                self._forget_lost_run(facts)
                 database.execute("INSERT INTO jobs VALUES (?, ?, ?, 0)", (id, encode(facts), math.inf))
                 database.executemany("INSERT INTO uses VALUES (?, ?, ?, ?, ?)", used)
                 database.executemany("INSERT INTO writes VALUES (?, ?, ?, ?, ?, ?)", writes)
+
+    def _forget_lost_run(self, job: _Job) -> None:
+        """After a restore: its own record, and those of the jobs that had followed it then."""
+        for (id,) in self._rows("SELECT job FROM jobs WHERE job >= ?", job.id) if self._job(job.id) else ():
+            other = self._job(id)
+            if id == job.id or (other and job.id in other.had and (other.ended_at or 0) < (job.ended_at or 0)):
+                self._forget("job = ?", id)
 
     def not_back(self) -> list[JobId]:
         return [str(id) for (id,) in self._rows("SELECT job FROM jobs WHERE back_at = ?", math.inf)]

@@ -68,6 +68,7 @@ class Fetch:
     rerun_of: dict[str, Sequence[JobId]] = field(default_factory=dict)  # by job: those whose results it replaces
     identities: dict[JobId, str] = field(default_factory=dict)  # as in `Descent`. Empty for a job that is gone
     submitters: dict[JobId, JobId] = field(default_factory=dict)  # of those of them that a script has submitted
+    ends_at: dict[int, float] = field(default_factory=dict)  # of those of them that have ended
     deployment: str = ""  # as in the jobs' receipts
     datasets: Sequence[str] = ()  # the directories of the sites' copies
     results: set[bytes] = field(default_factory=set)  # the real paths of the directories that the fetch fills
@@ -124,9 +125,10 @@ async def write_job(
     descent = Descent(job, fetch.rerun_of.get(job, ()), fetch.deployment, earlier, parent, fetch.identities)
     is_own_place = part.is_written_directory or bool(inputs.paths and inputs.paths.directory == root)
     async with taking_turns(root):
-        arrival = None
+        arrival, with_lost_lines = None, set[bytes]()
         if part.status and is_own_place:
             arrival = await asyncio.to_thread(Arrival, root, fetch.deployment, part.status, inputs.had)
+            with_lost_lines = await asyncio.to_thread(arrival.files_with_lost_lines, fetch.ends_at)
         applied = dict.fromkeys(inputs.had if fetch.replays else fetch.chain.had.get(root, ()), Had.ALL)
 
         def had_in(folder: bytes) -> Mapping[int, Had]:
@@ -160,6 +162,7 @@ async def write_job(
                 planner, plan = await asyncio.to_thread(planning)
             if not await _is_borne_out(planner, plan, contents):
                 continue
+            planner.with_lost_lines = with_lost_lines
             if chosen := await settle_conflicts(planner, plan, contents, fetch.on_conflict):
                 replaced.update(chosen)
                 continue
@@ -230,6 +233,10 @@ def _note_arrival(
     if not part.status or part.status.state not in ENDED or (fetch.patterns and not fetch.replays):
         return
     fetch.chain.had.setdefault(planner.root, set()).update(inputs.had, [int(part.status.id)])
+    if arrival and planner.with_lost_lines:
+        steps = (step for step in plan.files if (each := step.adding) and not each.is_all_there)
+        grown = (s for s in steps if s.way is not Way.APPEND or (s.adding and s.adding.start < s.file.size_bytes))
+        arrival.settle_lost_lines(real for step in grown for real in step.names)
     if arrival:
         lacks_removals = not planner.removes and any(plan.found[real] for real in planner.sent.keys() - planner.wanted)
         arrival.end(Had.ALL_BUT_REMOVALS if lacks_removals else Had.ALL, planner.wanted)
@@ -252,6 +259,9 @@ def _plan(
     for real, written in written_by_runs(root).items() if descent.rerun_of or descent.earlier else ():
         if written.job != job and descent.includes(written) and (descent.repeats(written.job) or real in view.lacking):
             record.written.setdefault(real, written)
+    if fetch.replays and arrival and arrival.is_repeat:  # it has run again after a restore
+        own = {real: each for real, each in written_by_runs(root).items() if each.job == job}
+        record.written = own | record.written
     updates, mirrors = fetch.mirrors or view.is_submitted_directory, fetch.mirrors or part.is_written_directory
 
     def planned(sent: Items, wanted: Items) -> tuple[Planner, Plan]:

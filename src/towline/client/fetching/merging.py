@@ -3,7 +3,7 @@
 `fetch` merges only on proof: it has the job's receipt, the file has only grown since the submission, and no other try
 of the job has added to it. Otherwise it changes nothing, and the user decides. It never searches a file for the lines,
 since others may have written equal ones. `run` appends without proof, as a program under `mpiexec` does, unless a
-killed fetch may have added the same lines.
+killed fetch, or a run from before a restore, may have added the same lines.
 """
 
 import os
@@ -18,6 +18,7 @@ from towline.store.tree import File
 OnConflict = Literal["ask", "append", "replace"]
 _MOST_NAMED = 5
 _KILLED = "has grown since a killed fetch began to add them (take out any that it has before you give --append)"
+_RESTORED = "may have them already, from a run that was lost when the deployment was restored"
 
 
 async def settle_conflicts(planner: Planner, plan: Plan, contents: Contents, choice: OnConflict) -> list[bytes]:
@@ -27,7 +28,7 @@ async def settle_conflicts(planner: Planner, plan: Plan, contents: Contents, cho
         if not (adding := step.adding) or step.way is not Way.APPEND:
             continue
         doubt = await _doubt_in_conflict(planner, plan, step, contents)
-        adding.is_forced = (planner.is_run and doubt != _KILLED) or choice == "append"
+        adding.is_forced = (planner.is_run and doubt not in (_KILLED, _RESTORED)) or choice == "append"
         if doubt is None or adding.is_forced:
             continue
         if choice == "replace" and not step.is_nameless:
@@ -66,9 +67,15 @@ async def _doubt_in_conflict(planner: Planner, plan: Plan, step: FileStep, conte
         return _KILLED
     if step.old and status.st_size == adding.lines.end:
         return None
+    sent = planner.sent.get(real)
+    if real in planner.with_lost_lines:
+        if status.st_size >= file.size_bytes and await contents.begins_with(real, file):
+            adding.is_all_there = True
+            return None
+        if status.st_size != adding.lines.end:
+            return _RESTORED
     if planner.is_run:
         return ""
-    sent = planner.sent.get(real)
     if sent and isinstance(sent.entry, File) and not await contents.begins_with(real, sent.entry):
         return "has been edited since the submission, and not only added to"
     return None if status.st_size == adding.lines.end == adding.sent_bytes else adding.doubt

@@ -54,6 +54,7 @@ class _Mark(msgspec.Struct, array_like=True):
     submitted_by_at: float  # the job is no newer than this. After a restore, a newer one may have its id
     holds_below: bool = True  # for every folder in the directory. One of `--writes` may leave out the job's own
     brought_by: int = 0  # the job whose fetch first brought all its files
+    ended_by_at: float = 0.0  # the job had ended by then. After a restore, it may end again
 
 
 class _Marks(msgspec.Struct):
@@ -63,6 +64,8 @@ class _Marks(msgspec.Struct):
     jobs: dict[int, _Mark] = {}
     carried: dict[bytes, set[int]] = {}  # by file: the jobs whose lines came with a later job's version
     from_checkpoints: dict[bytes, tuple[int, Directory | File | Symlink]] = {}  # by path: the job, and what it left
+    ran_again: set[int] = set()  # after a restore, though they had come back before it
+    with_lost_lines: set[bytes] = set()  # the files to which those, or jobs after them, may have added in the lost run
 
     def had(self, job: int) -> Had:
         return self.jobs[job].had if job in self.jobs else Had.NOTHING if job >= self.since else Had.UNKNOWN
@@ -77,6 +80,7 @@ class _Marks(msgspec.Struct):
     def forget(self, jobs: set[int]) -> None:
         self.jobs = {job: mark for job, mark in self.jobs.items() if job not in jobs}
         self.carried = {real: left for real, ids in self.carried.items() if (left := ids - jobs)}
+        self.ran_again -= jobs
         self.from_checkpoints = {real: each for real, each in self.from_checkpoints.items() if each[0] not in jobs}
 
     def doubt_older_than(self, jobs: Iterable[JobStatus]) -> None:
@@ -247,6 +251,24 @@ class Arrival:
         self.is_repeat = marks.had(int(job.id)) >= Had.ALL_BUT_REMOVALS
         self.carried = {real for real, ids in marks.carried.items() if int(job.id) in ids}
 
+    def files_with_lost_lines(self, ends_at: Mapping[int, float]) -> set[bytes]:
+        """Those that may have this job's lines from a run that a restore has undone. `ends_at` is for earlier jobs."""
+        ends_at = {id: ends_at.get(id, 0.0) for id in self._earlier} | {int(self._job.id): self._job.ended_at or 0.0}
+        with self._changing() as (receipts, marks):
+            if again := [id for id, mark in marks.jobs.items() if 0 < mark.ended_by_at < ends_at.get(id, 0.0)]:
+                first = min(again)
+                later = {id for id in marks.jobs if id >= first}
+                marks.with_lost_lines.update(real for real, ids in marks.carried.items() if not later.isdisjoint(ids))
+                marks.with_lost_lines.update(*(receipts.jobs.get(f"{self._deployment}{id}", ()) for id in later))
+                marks.ran_again.update(again)
+                for id in again:
+                    marks.jobs[id].ended_by_at = ends_at[id]
+            return set() if marks.ran_again.isdisjoint(ends_at) else set(marks.with_lost_lines)
+
+    def settle_lost_lines(self, files: Iterable[bytes]) -> None:
+        with self._changing() as (_, marks):
+            marks.with_lost_lines.difference_update(files)
+
     def had_in(self, folder: bytes) -> dict[int, Had]:
         """A folder below may have had more, from jobs that were submitted there."""
         if not folder.startswith(self._directory + b"/"):
@@ -307,6 +329,7 @@ class Arrival:
                 max(mark.had, had), max(mark.submitted_by_at, self._job.submitted_at), self._holds_below
             )
             marks.jobs[id].brought_by = mark.brought_by or (int(self._job.id) if had > Had.UNKNOWN else 0)
+            marks.jobs[id].ended_by_at = max(mark.ended_by_at, (self._job.ended_at or 0.0) * (had > Had.UNKNOWN))
         if oldest := sorted(marks.jobs)[:-_MOST_KEPT]:
             marks.forget(set(oldest))
             marks.since = max(marks.since, oldest[-1] + 1)

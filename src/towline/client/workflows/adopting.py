@@ -48,6 +48,7 @@ def _entry_for(job: JobStatus, caller: Entry, ledger: Ledger) -> Entry:
     row = caller.row | {"StdOut": "", "StdErr": "", "Command": "", "JobName": job.name, "NumTasks": str(job.ranks)}
     entry = Entry(id=job.id, row=row, directory=caller.directory, submitted_at=job.submitted_at)
     entry.made_at, entry.follows, entry.copied_at = job.submitted_at, [caller.id], caller.copied_at
+    entry.reopened_ns = caller.reopened_ns
     if call := job.call:
         row |= {"StdOut": call.output, "StdErr": call.error, "Command": call.command}
         if call.follows is not None:

@@ -39,6 +39,7 @@ class Entry(Record, kw_only=True):
     started_at: float | None = None  # when a poll first saw it run
     ended_at: float | None = None
     job_ended_at: float | None = None  # its `JobStatus.ended_at`. After a restore, the job may end a second time
+    reopened_ns: int = 0  # when a poll found that a restore had undone its end, or that of an earlier leg
     cancel_was_asked: bool = False
     returning_since_ns: int = 0  # when a poll first began to bring its files back
     copied_at: float = 0.0  # just before the directory was read for it, or for the first job of its chain, if known

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from towline.batch.reports import row_of
 from towline.client.client import Client
 from towline.client.fetching.following import Chain
+from towline.client.fetching.ledger import Ledgers
 from towline.client.workflows import tools
 from towline.client.workflows.adopting import adopt_submitted, ids_in_row
 from towline.client.workflows.judging import Judge
@@ -347,6 +348,9 @@ def _clash(entry: Entry, set_aside: Sequence[Path]) -> str:
         if (found := _SET_ASIDE.fullmatch(str(path))) and found[1] not in logs and not KNOWN_CACHE.fullmatch(found[1]):
             name, kept = Path(found[1]), f"That version is now {path.name}"
             with contextlib.suppress(FileNotFoundError):
+                if path.lstat().st_mtime_ns < entry.reopened_ns and not Ledgers().table(bytes(name)):
+                    _log(entry, f"the version of {name} from before the restore is now {path.name}")
+                    continue
                 if path.lstat().st_mtime_ns > name.lstat().st_mtime_ns:
                     name.rename(own := name.with_name(f"{name.name}.job-{entry.id}"))
                     path.rename(name)

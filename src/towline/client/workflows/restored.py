@@ -1,5 +1,6 @@
 """Opens the entries of jobs again whose end was lost when the deployment was restored from a backup."""
 
+import time
 from collections.abc import Iterable
 
 from msgspec.structs import replace
@@ -29,4 +30,4 @@ def reopen(client: Client, ledger: Ledger, jobs: Iterable[JobStatus]) -> list[En
 
 def _as_submitted(entry: Entry) -> Entry:
     entry = replace(entry, state="PENDING", reason="", exit_status=0, cancel_was_asked=False, returning_since_ns=0)
-    return replace(entry, started_at=None, ended_at=None, job_ended_at=None)
+    return replace(entry, started_at=None, ended_at=None, job_ended_at=None, reopened_ns=time.time_ns())
