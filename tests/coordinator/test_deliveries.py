@@ -162,3 +162,17 @@ def test_a_job_that_a_script_submits_is_not_taken_for_its_like_in_another_deploy
         [leg] = state._submissions.add_for(state.tables.jobs[caller], 0, [state.tables.specs[caller]])
         owners.add(state.deliveries.owner(state.tables.jobs[leg]))
     assert len(owners) == 2
+
+
+def test_a_job_yields_only_to_a_rerun_that_the_coordinator_knows(scene, monkeypatch):
+    scene.until_shown(first := scene.submit(steps=150), "completed")
+    job, later = (scene.ask(api.Rerun(key=key, ids=[first]), OWNER)[0] for key in "ab")
+    for other, lost in ((int(later), []), (99, [99])):
+
+        async def deliver(_, order, other=other):
+            scene.rounds.append(order)
+            return Delivered(problem="overtaken", overtaken_by=other) if order.target.job == job else Delivered()
+
+        monkeypatch.setattr(StoreAdmin, "deliver", deliver)
+        scene.next_round(job)
+        assert scene.next_round(job).lost_tries == lost

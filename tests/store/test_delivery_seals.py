@@ -260,3 +260,12 @@ async def test_a_late_delivery_brings_nothing_that_a_later_job_has_delivered(sit
     result, _ = await site.deliver(files, later_jobs=later_jobs)
     assert sorted(site.arrived()) == [f"{name}.nc" for name in due]
     assert ("a.nc at a: Job 2 has delivered a later version" in (result.problem or "")) == (due == "c")
+
+
+async def test_a_restored_try_puts_back_what_a_lost_rerun_has_replaced(site):
+    old = await deliver_and_drop(site, "a.nc", b"whole")
+    await site.deliver([await site.file("a.nc", b"half")], job="3")
+    with pytest.raises(OSError, match="a later rerun"):
+        await site.deliver([old], lost_tries=[2])
+    assert (await site.deliver([old, await site.file("b.nc", b"next")], lost_tries=[3]))[0].problem is None
+    assert site.arrived() == {"a.nc": b"whole", "b.nc": b"next"}

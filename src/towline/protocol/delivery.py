@@ -73,6 +73,7 @@ class Delivered(Record):
     written_files: int = 0
     written_bytes: int = 0
     problem: str | None = None  # why some files could not be delivered
+    overtaken_by: int = 0  # the later rerun that has taken the directory over
 
 
 class ListDelivered(Message):
@@ -106,6 +107,7 @@ class Round(Record):
     has_other_users: bool = False  # the deployment has
     follows_unlisted: bool = False  # its chain began under a release that deleted the ledgers of completed jobs
     later_jobs: int = 0  # once its end has been shown: the first id of a job that may have gone on from its files
+    lost_tries: list[int] = []  # later reruns that have written there, and that the coordinator no longer knows
     closes: bool = False  # all has been delivered for good, so the server only clears up
 
 

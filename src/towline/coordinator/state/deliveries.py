@@ -47,6 +47,7 @@ class _Progress:
     retry_gap_s: float = 0.0
     taken: list[str] | None = None  # what the slim output spares
     copying: Copying | None = None  # of the slim output
+    overtaken_by: tuple[int, ...] = ()  # in the last round
 
 
 def _newest_root(job: Job) -> Digest | None:
@@ -152,12 +153,18 @@ class Deliveries:
         for each in rounds:
             each.seals = record.seals + (record.stage == "shown" and not closes)  # then only its output is known
             each.later_jobs = self._first_later_job(job) if record.stage == "shown" else 0
+            each.lost_tries = [id for id in progress.overtaken_by if self._is_lost_try(job, str(id))]
             each.has_other_users = tables.meta.is_shared
             each.follows_unlisted = record.follows_unlisted or not record.owner
             each.other_destinations = [(other.site, other.directory) for other in targets if other is not each.target]
             if spec.submitted_inputs and (spec.input_from or spec.queue):
                 each.given = "all" if spec.queue else "listed"
         self._context.instruct(DeliverFiles(ticket, job.id, rounds))
+
+    def _is_lost_try(self, job: Job, other: JobId) -> bool:
+        """As after a restore. Only a job that may yet give all its files is to replace that rerun's."""
+        known = self._context.tables.jobs.get(other)
+        return job.outcome in (None, "completed") and not (known and self.owner(known) == self.owner(job))
 
     def _first_later_job(self, job: Job) -> int:
         """The members of an array are side by side, unless they run in turn."""
@@ -183,6 +190,7 @@ class Deliveries:
             return
         context, job = self._context, self._context.tables.jobs[name]
         problem = "; ".join(each.problem for each in results if each.problem)[:_MOST_PROBLEM_CHARS] or None
+        progress.overtaken_by = tuple(each.overtaken_by for each in results if each.overtaken_by)
         if problem:
             self._retry_later(progress)
         else:

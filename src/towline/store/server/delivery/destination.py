@@ -42,6 +42,12 @@ class NothingToClear(Exception):
     """A job's last round finds that its user has moved the directory away, or that a rerun has taken it over."""
 
 
+class Overtaken(OSError):
+    def __init__(self, job: int) -> None:
+        super().__init__(f"Job {job}, a later rerun, has taken the directory over")
+        self.job = job
+
+
 @dataclass(slots=True)
 class Draft:
     entry: Entry
@@ -147,12 +153,12 @@ class Destination:
         for name in (own, own + b"." + target.job.encode()):  # once a later try has completed, this one is a stranger
             self._name, self._state = name, folder(self._all_states, name, 0o777)
             self.ledger = Ledger(self._state, author, index)
-            if index.author.job <= author.job:
+            if index.author.job <= author.job or (index.author.job in order.lost_tries and not index.is_closed):
                 break
             if order.closes and not index.is_closed:
                 raise NothingToClear
             if not index.is_closed:
-                raise OSError(f"Job {index.author.job}, a later rerun, has taken the directory over")
+                raise Overtaken(index.author.job)
         self._drafts, self._pieces = folder(self._state, _DRAFTS, 0o700), folder(self._state, KEPT_PIECES, 0o777)
         self.neighbours = Neighbours(target, real, [*real_roots.values()], self._all_states, self._name)
         self._changed_folders: set[bytes] = set()

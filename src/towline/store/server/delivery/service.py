@@ -18,7 +18,7 @@ from towline.store.fleet import Fleet
 from towline.store.in_place import Piece
 from towline.store.server.delivery.changed_pages import Offer
 from towline.store.server.delivery.content import CountedFiles
-from towline.store.server.delivery.destination import Destination, NothingToClear
+from towline.store.server.delivery.destination import Destination, NothingToClear, Overtaken
 from towline.store.server.delivery.ledger import Entry, Witness
 from towline.store.server.delivery.matches import OtherNames
 from towline.store.server.delivery.memory import Memory
@@ -96,6 +96,8 @@ class DeliveryService:
             except NothingToClear:
                 job.offers.pop(target.directory, None)
                 return Delivered()
+            except Overtaken as error:
+                return Delivered(problem=f"{target.directory} at {self._site}: {error}", overtaken_by=error.job)
             except OSError as error:
                 raise StoreError(f"{target.directory} at {self._site}: {error.strerror or error}", "denied") from None
             except Refusal as refusal:
