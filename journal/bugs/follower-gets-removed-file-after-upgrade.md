@@ -1,17 +1,19 @@
 # The user removes a bad file of a leg that came back before the upgrade, and a job that follows the chain silently gets it back
 
-**Open.** `tests/known_issues/cases/follower-gets-removed-file-after-upgrade/` shows it.
+Found by a model testing upgrades and restores.
 
-Kind: wrong answer
-Rank: 2
-Area: Upgrade
-Promise: B13, W3 and W5: a job takes its directory as it is, and never gives a wrong answer in silence.
-Trigger: Under `1d6c495b`, leg 1 writes `obs.1`, submits leg 2, and is polled. After the upgrade the user removes `obs.1`, and submits a job with `afterok` on leg 2, which still runs.
-Expected: It reads only `obs.2`, or fails and says that nothing shows whether the file was removed.
-Got: It reads both, and completes.
-Cause: The release left no marks, so leg 1 is in `Received.unknown`. `Merge._merge` in `store/tree_follow.py` heeds that doubt only if the user has a file at the path.
-Repeats: 3 of 3
-Control: If this release polls leg 1, the follower reads only `obs.2`.
-Avoid: Let the chain end and come back before you submit the follower.
-Made by: no fix. It is what `follower-gets-file-you-removed` has left
-Found by: a model testing upgrades and restores
+**How it showed.** Under `1d6c495b`, leg 1 writes `obs.1` and is polled. After the upgrade the user removes that file, and submits a job with `afterok` on leg 2. It reads `obs.1`, and completes.
+
+**Cause.** The release left no marks in the receipts, so the merge could not tell a removed file from one that had not come back.
+
+**Fix.** That release's records of its fetches do list each version that it wrote. A submission names those that are gone in `Tree.removed_since_fetch`, and the merge leaves out the writes that made them. A repeat under a key is also tried without that field, so old keys still match.
+
+**Rejected.** Failing every follower in doubt would turn away all that follow an unfetched chain. Marking whole jobs from those records would lose files after a partial fetch.
+
+**Limit.** The old release dropped a removed file from its records at the next `run` or poll that brought a job back. Such a file still returns.
+
+**Test.** `tests/client/test_interrupted_chains.py`.
+
+**Cost.** A submission with a dependency reads the directory's record of fetches.
+
+**For users.** If you removed a file of a running chain before the upgrade, let the chain end and come back before you submit a follower.

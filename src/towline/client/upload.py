@@ -20,6 +20,7 @@ from towline.client.fetching.receipts import (
     received_throughout,
     write_receipts,
 )
+from towline.client.fetching.record import removed_since_fetch
 from towline.client.known_digests import KnownDigests
 from towline.client.members import Member
 from towline.client.names import find_jobs, jobs_of_groups, read_words
@@ -94,6 +95,7 @@ class Submission:
         for scan in map(scans.__getitem__, {_sent_by(each) for each in members if each.spec.queue and each.spec.needs}):
             tops, deployment = [scan.paths.directory, *scan.paths.written], deployment_of(session.network.home)
             scan.from_checkpoints = await asyncio.to_thread(left_by_checkpoints, tops, deployment)
+            scan.removed_since_fetch = await asyncio.to_thread(removed_since_fetch, {*tops, *self._received})
         return scans, bool(known)
 
     async def send(self, progress: Progress | None) -> list[JobId]:
@@ -103,8 +105,7 @@ class Submission:
             await asyncio.to_thread(_identify, members, is_repeat=is_known)
         datasets = await self._survey_datasets(progress)
         if is_known:  # the answer must not depend on the stores having room
-            specs = await _store(NullWriter(), members, scans, progress, with_bundles=False)
-            ids = await session.leader.call(Submit(key=key, specs=specs, uploaded_to="", repeat=True), list[JobId])
+            ids = await self._repeat(scans, progress)
             if self._may_repeat:
                 await require_same_files(session, members, ids)
             return ids
@@ -137,6 +138,18 @@ class Submission:
         ]
         await asyncio.to_thread(write_receipts, made, deployment_of(session.network.home))
         return ids
+
+    async def _repeat(self, scans: dict[_Sent, Scanned], progress: Progress | None) -> list[JobId]:
+        specs = await _store(NullWriter(), self._members, scans, progress, with_bundles=False)
+        request = Submit(key=self._key, specs=specs, uploaded_to="", repeat=True)
+        try:
+            return await self._session.leader.call(request, list[JobId])
+        except Refusal:
+            if not any(scan.removed_since_fetch for scan in scans.values()):
+                raise
+        for scan in scans.values():  # the key may be from an earlier release, whose inputs lack this
+            scan.removed_since_fetch = {}
+        return await self._repeat(scans, progress)
 
     async def _survey_datasets(self, progress: Progress | None) -> list[Dataset]:
         """All members share their `DatasetUse` objects."""

@@ -167,6 +167,8 @@ class Tree(msgspec.Struct):
     reads: dict[int, int] = {}  # when a batch script's job first read each input, by its index in the inputs
     # In submitted inputs only: the absolute paths that are as the fetch of a checkpoint left them, each with its job.
     from_checkpoints: dict[bytes, int] = {}
+    # Likewise: what an earlier release has fetched, and is gone since. Each has its time and size, or -1 for a link.
+    removed_since_fetch: dict[bytes, tuple[int, int]] = {}
 
     @property
     def inside(self) -> list[Entry]:

@@ -134,7 +134,7 @@ class Merge:
 
     def _merge(self, path: bytes) -> Comparing[None]:
         own, theirs, there, had = self._own, self._other.history[path], self._other.at(path), self._ours.at(path)
-        if not (news := _lacked(theirs.writes, had)):
+        if not (news := self._not_removed(path, _lacked(theirs.writes, had))):
             return
         path = self._place_for(path) if there else path
         if path in own.filled and not own.is_result:
@@ -174,6 +174,18 @@ class Merge:
         tries -= {job for job in parents if job in own.had or job in self._followed}
         writers = {write.job for write in mine.writes} if mine and tries else set()
         return {job for job in tries if writers & {job, FORGOTTEN} or had.has_fetched(job)}
+
+    def _not_removed(self, path: bytes, news: list[Write]) -> list[Write]:
+        """Leaves out the writes that made a version which the user has fetched and removed, though no mark says so."""
+        own, there = self._own, self._other.at(path)
+        if not (there and path in own.removed_since_fetch) or isinstance(there, Directory) or own.is_result:
+            return news
+        mtime_ns, size_bytes = own.removed_since_fetch[path]
+        is_same = (there.mtime_ns, there.size_bytes if isinstance(there, File) else -1) == (mtime_ns, size_bytes)
+        ends = [at + 1 for at, write in enumerate(news) if write.at_ns == mtime_ns and write.end in (-1, size_bytes)]
+        fetched, had = news[: len(news) if is_same else max(ends, default=0)], self._ours.at(path)
+        may_have_come = all(any(had.doubts(each.job)) and each.at_ns < own.lineage.submitted_ns for each in fetched)
+        return news[len(fetched) :] if may_have_come else news
 
     def _drop_lines_of(self, tries: set[int], path: bytes, theirs: History) -> bool:
         """Makes way for a rerun's lines in a file that other jobs have added to. Returns whether it has."""

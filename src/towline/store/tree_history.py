@@ -65,6 +65,7 @@ class Tracked:
         filled = set(inputs.supplied).difference(inputs.given)
         self.filled = {path for at, path in enumerate(self.files.entries) if at in filled}  # from templates
         self.from_checkpoints = inputs.from_checkpoints
+        self.removed_since_fetch = inputs.removed_since_fetch
         self.is_result = False  # of a job, which has therefore read those templates
         self.copied_bytes: dict[bytes, int] = {}  # up to where a merge has taken the user's file for a copy of a job's
 

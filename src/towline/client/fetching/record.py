@@ -12,7 +12,7 @@ import os
 import random
 import stat
 import struct
-from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TypeVar
@@ -288,7 +288,8 @@ def save_record(record: Record) -> None:
 
 def retire_record(record: Record) -> None:
     """Leaves the directory with no record. What was written is kept apart, for the fetch of a rerun."""
-    earlier = {real: each for real, each in written_by_runs(record.directory).items() if os.path.lexists(real)}
+    runs = written_by_runs(record.directory).items()
+    earlier = {real: each for real, each in runs if not each.deployment or os.path.lexists(real)}
     remove_state(record.directory, "")
     with contextlib.suppress(OSError):
         if record.written:
@@ -299,6 +300,16 @@ def written_by_runs(directory: bytes) -> dict[bytes, Written]:
     with contextlib.suppress(OSError, StoreError):
         return read_state(directory, _RETIRED, Record, RECORD_VERSION).written
     return {}
+
+
+def removed_since_fetch(directories: Iterable[bytes]) -> dict[bytes, tuple[int, int]]:
+    """As in `Tree`. Earlier releases left no marks in the receipts, and their records name no deployment."""
+    removed = {}
+    for directory in sorted(directories):
+        for real, each in (written_by_runs(directory) | load_record(directory).written).items():
+            if not each.deployment and not os.path.lexists(real):
+                removed[real] = each.entry.mtime_ns, each.entry.size_bytes if isinstance(each.entry, File) else -1
+    return dict(sorted(removed.items()))
 
 
 def prune_records() -> None:
