@@ -29,4 +29,6 @@ batch script's job holds about 12 bytes for each input that was read. A poll rea
 - A change between a job's first read of a file and a later one.
 - A change is dated by the file's last one, a job's removal or `mv` by its end, and the user's removal by the folder. So a use before that time passes.
 - Times come from the clocks of several hosts. A use within their difference of a change may be misjudged either way.
-- `run`, `wait` and `fetch` give up the check of the user's files if the stores do not answer within 20 s, as the release did.
+
+Listings, tests and links have [a case](bugs/listing-misses-your-change.md), and so has [the later read](bugs/second-read-misses-your-edit.md).
+A check for which the stores do not answer was at first skipped, and [now fails](bugs/unchecked-job-passes-in-silence.md).

@@ -6,4 +6,5 @@ Found by a model that read `protocol/lags.py`. A member is silent if it has prin
 
 **Test.** `tests/coordinator/test_timeline.py`, `test_a_slow_member_is_listed_but_none_that_is_only_quiet_or_waits_its_turn`.
 
-Two smaller faults of the last line were seen in a lab, and have no test. It is missing if 9 MB of blank lines follow it. It keeps U+202E, and the printable rest of an escape such as `]0;x`.
+Two smaller faults of the last line were seen in a lab. It kept U+202E, and the printable rest of an escape such as `]0;x`. The command line now shows neither, in any text of a job
+(`tests/pilot/test_last_words.py`). It is still missing if 9 MB of blank lines follow it, which has no test.

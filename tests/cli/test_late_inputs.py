@@ -1,5 +1,6 @@
 """A file that is made in the input directory after the submission never passes as absent in silence."""
 
+import asyncio
 import contextlib
 import re
 import shlex
@@ -8,6 +9,9 @@ import subprocess
 import pytest
 
 from tests.support.command import TOWLINE
+from towline.cli.late_inputs import note_missed_inputs
+from towline.client import Client, Refusal, late_inputs
+from towline.store.api import StoreError
 
 
 @contextlib.contextmanager
@@ -74,3 +78,26 @@ def test_wait_and_fetch_name_a_file_that_was_looked_for_before_a_restart(towline
     towline("hold", job), towline("put", job, tmp_path / "two"), towline("release", job)
     for said in (towline("wait", job, status=1).stderr, towline("fetch", job, tmp_path / "out", status=1).stderr):
         assert f"job {job} looked for {towline.cwd}/forcing.nc" in said and "unused" not in said
+
+
+@pytest.mark.parametrize(
+    ("error", "fails"),
+    [
+        (None, True),
+        (StoreError("no server answers"), True),
+        (ConnectionError("reset"), True),
+        (Refusal("too many fetches", "busy"), True),
+        (Refusal("it has been removed", "unknown_job"), False),
+    ],
+)
+def test_a_completed_job_that_cannot_be_checked_does_not_pass(towline, monkeypatch, capsys, error, fails):
+    async def read(*_):
+        raise error or await asyncio.Future()
+
+    (towline.cwd / "forcing.nc").touch()
+    job = towline("submit", "-n", 1, "true").stdout.strip()
+    monkeypatch.setattr(late_inputs.JobUses, "read", read)
+    monkeypatch.setattr(late_inputs, "_PATIENCE_S", 0.1)
+    with Client(towline.home) as client:
+        assert note_missed_inputs(client, client.wait([job]), since=1.0) == fails
+    assert (f"job {job} has completed, but could not be checked" in capsys.readouterr().err) == fails

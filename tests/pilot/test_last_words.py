@@ -2,6 +2,7 @@
 
 import pytest
 
+from towline.cli.common import harmless
 from towline.pilot.node.last_lines import last_line_of, says_more
 from towline.protocol.orders import Exited, LastPrinted
 from towline.protocol.progress import MAX_LINE_CHARS
@@ -40,3 +41,8 @@ async def test_the_reason_has_the_error_of_a_rank_that_was_not_the_first_to_exit
 async def test_the_last_line_comes_from_any_node(rig):
     run = rig.launch(await rig.spec(2, "sh", "-c", "[ $PMI_RANK = 0 ] || echo day 9"), await rig.add_nodes("a", "a"))
     assert (await run.report(LastPrinted)).line.text == "day 9"
+
+
+@pytest.mark.parametrize("data", ["step \x1b]0;title\x0712", "step \x1b]8;;link\x1b\\12", "step\u202e12"])
+def test_a_last_line_is_shown_without_titles_or_changes_of_direction(data):
+    assert harmless(last_line_of(data.encode())) == "step 12"

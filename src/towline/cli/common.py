@@ -22,7 +22,8 @@ from towline.protocol.job_names import as_ranges as as_ranges
 from towline.store.tree import Progress
 
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
-_ESCAPE_SEQUENCE = re.compile(r"\x1b\[[0-9;?]*[A-Za-z]")
+_ESCAPE_SEQUENCE = re.compile(r"\x1b\[[0-9;?]*[A-Za-z]|\x1b\][^\x00-\x1f]*(?:\x07|\x1b\\)")
+_CONTROL = re.compile(r"[\x00-\x09\x0b-\x1f\x7f-\x9f\u202a-\u202e\u2066-\u2069]")  # the last two ranges reorder text
 _notes_transcript: Transcript | None = None  # set while stderr is a file that takes live output too
 
 
@@ -45,7 +46,7 @@ def site_names(_: click.Context, __: click.Parameter, start: str) -> list[str]:
 
 def harmless(text: str) -> str:
     """Replaces control characters with spaces: a reason may quote a job's output, which could drive the terminal."""
-    return re.sub(r"[\x00-\x09\x0b-\x1f\x7f-\x9f]", " ", _ESCAPE_SEQUENCE.sub("", text))
+    return _CONTROL.sub(" ", _ESCAPE_SEQUENCE.sub("", text))
 
 
 def note(text: str) -> None:

@@ -11,7 +11,7 @@ from towline.client import Client
 from towline.client.deliveries import may_be_delivered
 from towline.client.fetching.record import FetchedPaths
 from towline.client.late_inputs import directories_below
-from towline.protocol.base import JobId
+from towline.protocol.base import JobId, Refusal
 from towline.protocol.jobs import JobStatus
 
 _MOST_INPUT_DIRECTORIES, _MOST_FOLDERS_IN_EACH = 16, 100
@@ -19,9 +19,16 @@ _MOST_NAMED = 3
 
 
 def note_missed_inputs(client: Client, jobs: Sequence[JobStatus], since: float | None = None) -> bool:
-    """Returns whether a job has looked for such a file."""
+    """Returns whether a job has looked for such a file, or may have. The caller can still bring its files back."""
+    try:
+        missed = client.missed_inputs(jobs, since)
+    except Refusal as refusal:
+        if refusal.code != "unchecked":
+            raise
+        note(str(refusal))
+        return True
     by_path: dict[Path, list[JobId]] = {}
-    for job, paths in client.missed_inputs(jobs, since).items():
+    for job, paths in missed.items():
         for path in paths:
             by_path.setdefault(path, []).append(job)
     for path, ids in list(by_path.items())[:_MOST_NAMED]:

@@ -329,6 +329,7 @@ class Client:
         """The files that each job has looked for in vain, though they were in its input directory by then.
 
         Those were made after its submission, or after the Unix time `since`. Only this machine's files are known.
+        If a completed job's record cannot be read, Refusal is raised with the code `unchecked`.
         """
         return self._run(late_inputs.missed_inputs(self._session, jobs, since))
 

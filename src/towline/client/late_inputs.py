@@ -30,7 +30,8 @@ from towline.store.tree_namespace import shown
 
 _MOST_DIRECTORIES = 10_000
 _JOBS_AT_ONCE = 8
-_PATIENCE_S = 20.0  # for the stores. Their outage must not keep a command from giving the jobs' outcome
+_PATIENCE_S = 120.0  # for each completed job's record
+_HINTS_PATIENCE_S = 20.0  # for those of all other jobs together, on which no exit status depends
 _MADE_LATE = "in vain, since that was made after its submission. Make it first, or in a job that this one follows"
 _CHANGED_LATE = "as it was at its submission, though it had been changed or removed by then. Give each job its own file"
 
@@ -91,17 +92,32 @@ async def missed_inputs(session: Session, jobs: Sequence[JobStatus], since: floa
     async def look(job: JobStatus) -> None:
         from_ns, until_ns = 1e9 * (since or job.submitted_at), 1e9 * (job.ended_at or float("inf"))
         is_later_leg = job.alias and not since  # only its inputs tell when its chain began
-        if is_later_leg or any(from_ns <= at_ns <= until_ns for at_ns in changed[job.input_path].values()):
-            with contextlib.suppress(Refusal, StoreError):  # it has been removed, or its data is out of reach
-                uses = await JobUses.read(session, job, _exempt(job))
-                since_ns = int(1e9 * since) if since else uses.submitted_ns
-                late = functools.partial(changed_since, job.input_path, min(since_ns, first_ns))
-                missed[job.id] = await asyncio.to_thread(_missed_by, uses, since_ns, late)
+        has_news = any(from_ns <= at_ns <= until_ns for at_ns in changed[job.input_path].values())
+        if (is_later_leg or has_news) and (uses := await _uses_of(session, job)):
+            since_ns = int(1e9 * since) if since else uses.submitted_ns
+            late = functools.partial(changed_since, job.input_path, min(since_ns, first_ns))
+            missed[job.id] = await asyncio.to_thread(_missed_by, uses, since_ns, late)
 
-    with contextlib.suppress(TimeoutError, ConnectionError):
-        async with asyncio.timeout(_PATIENCE_S):
-            await for_each(jobs, look, _JOBS_AT_ONCE)
+    await for_each([job for job in jobs if job.state == "completed"], look, _JOBS_AT_ONCE)
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(_HINTS_PATIENCE_S):
+            await for_each([job for job in jobs if job.state != "completed"], look, _JOBS_AT_ONCE)
     return {job.id: missed[job.id] for job in jobs if missed.get(job.id)}
+
+
+async def _uses_of(session: Session, job: JobStatus) -> JobUses | None:
+    """None if the job has been removed, or if it has not completed and its record is out of reach."""
+    try:
+        async with asyncio.timeout(_PATIENCE_S):
+            return await JobUses.read(session, job, _exempt(job))
+    except (Refusal, StoreError, TimeoutError, ConnectionError) as error:
+        if job.state != "completed" or (isinstance(error, Refusal) and error.code in ("unknown_job", "gone")):
+            return None
+        raise Refusal(
+            f"job {job.id} has completed, but could not be checked: {str(error) or 'the stores do not answer'}. It may"
+            f" have missed a file that was made in {job.input_path} after its submission. `towline wait` checks again",
+            "unchecked",
+        ) from error
 
 
 def _exempt(job: JobStatus) -> list[str]:
