@@ -53,28 +53,28 @@ These tables give each row's outcome. A link leads to the bug's own file. An ope
 | Id | What goes wrong | Outcome |
 |---|---|---|
 | B1 | A file that the user has removed still reaches a later job of the stand-ins. | Fixed: [follower-gets-file-you-removed](bugs/follower-gets-file-you-removed.md). |
-| B2 | With no MPI in any leg, a last step that prints the logs hides a failed leg from the success check. | Not tried. |
-| B3 | The trace of a script that the job wrote passes the success check. | Fixed: [generated-scripts-trace-passes-success-check](bugs/generated-scripts-trace-passes-success-check.md). Open, with a test: [trace-of-trap-passes-success-check](bugs/trace-of-trap-passes-success-check.md). |
-| B4 | An earlier leg's words pass the success check if the legs run without a launcher. | Not tried. |
+| B2 | With no MPI in any leg, a last step that prints the logs hides a failed leg from the success check. | Open, with a test: [earlier-serial-leg-passes-success-check](bugs/earlier-serial-leg-passes-success-check.md). |
+| B3 | The trace of a script that the job wrote passes the success check. | Fixed: [generated-scripts-trace-passes-success-check](bugs/generated-scripts-trace-passes-success-check.md). Fixed: [trace-of-trap-passes-success-check](bugs/trace-of-trap-passes-success-check.md). |
+| B4 | An earlier leg's words pass the success check if the legs run without a launcher. | Open, with a test: [earlier-serial-leg-passes-success-check](bugs/earlier-serial-leg-passes-success-check.md). |
 | B5 | The copy of `tail -f log >copy &` is short if another node writes the log. | It did not show, for short lines on two nodes. A like fault did. Fixed: [copy-behind-tail-is-empty](bugs/copy-behind-tail-is-empty.md). |
 | B6 | A quoted cell inside double quotes runs as code. | Fixed: [quoted-cell-inside-a-sentence-runs-as-code](bugs/quoted-cell-inside-a-sentence-runs-as-code.md). |
-| B7 | With an exported function, `x=$(false; echo a)` no longer fails `--before`. | Not tried. |
-| B8 | A late input goes unreported after many vain looks or if clocks differ, and a namesake in another folder raises a false alarm. | Fixed: [many-looks-hide-a-late-input](bugs/many-looks-hide-a-late-input.md), [neighbours-stop-file-fails-run](bugs/neighbours-stop-file-fails-run.md). The clocks are a [stated limit](../docs/workflows.md#stale-versions). |
-| B9 | A branch's changed file counts as read if `cp` reads it. | Not tried. |
-| B10 | A repeat under a key returns the old job although a file has been made since. | Not tried. |
+| B7 | With an exported function, `x=$(false; echo a)` no longer fails `--before`. | No bug in that form: the job fails with or without a function. The shells differ only where the status is tested, as before an "or", and [the manual names both](../docs/jobs.md). |
+| B8 | A late input goes unreported after many vain looks or if clocks differ, and a namesake in another folder raises a false alarm. | Fixed: [many-looks-hide-a-late-input](bugs/many-looks-hide-a-late-input.md), [neighbours-stop-file-fails-run](bugs/neighbours-stop-file-fails-run.md), [unchecked-job-passes-in-silence](bugs/unchecked-job-passes-in-silence.md). The clocks are a [stated limit](../docs/workflows.md#stale-versions). The new check has two more gaps. Open, with a test: [second-read-misses-your-edit](bugs/second-read-misses-your-edit.md), [listing-misses-your-change](bugs/listing-misses-your-change.md). |
+| B9 | A branch's changed file counts as read if `cp` reads it. | Open, with a test: [copy-of-branch-file-passes-for-a-read](bugs/copy-of-branch-file-passes-for-a-read.md). |
+| B10 | A repeat under a key returns the old job although a file has been made since. | It did not show for ended jobs on one machine: a new file refused the repeat, whether the job had named it, computed its name or used a glob. Running jobs at other sites, and a folder's time, were not tried. |
 | B11 | An inline `getpid` gives the node's id in a jump table, or in code that is made at run time. | One jump table was tried, and rightly refused. Code made at run time is a [stated limit](../docs/files.md#static-programs-go-programs-and-raw-system-calls). |
 | B12 | A deferred file reads as missing if a link on its way is replaced during the call. | Not tried. |
-| B13 | A change to a node's copy, from outside the job and through a hard link, is not found by the next cut. | Not tried. |
-| B14 | A large input that is written twice in a second is submitted with old bytes, if the file server's clock lags. | Not tried. |
+| B13 | A change to a node's copy, from outside the job and through a hard link, is not found by the next cut. | It did not show: among 3,000 files on one node, the next cut failed the job and named the file. Where a cut does miss it, [it holds what the job wrote](audit-by-watches.md). |
+| B14 | A large input that is written twice in a second is submitted with old bytes, if the file server's clock lags. | It did not show on a local disk, where four edits of an 80 MB input, each just before a submission, all arrived. A lagging file server was not tried, for lack of one. |
 | B15 | Before Linux 5.8, raw mappings go stale and raw looks see the node. | Not tried: it needs such a kernel. A [stated limit](../docs/files.md#static-programs-go-programs-and-raw-system-calls) of `--raw-calls allow`. |
 | B16 | An abstract socket that serves as a lock has a winner on each node. | Fixed: [abstract-socket-lock-has-two-winners](bugs/abstract-socket-lock-has-two-winners.md). |
 | B17 | A static tool, `/proc/ID/fd/N` or a subfolder evades the owner's check in `/dev/shm`. | It shows on one node, where the reader gets the right bytes. Not fixed, and it has no test. |
 | B18 | A `dlopen` that a move interrupts may take one library for another. | Not tried. |
-| B19 | Another process's `/proc/ID/exe` gives the program that has replaced its own. | Not tried. |
+| B19 | Another process's `/proc/ID/exe` gives the program that has replaced its own. | Open, with a test: [other-processes-exe-is-its-replacement](bugs/other-processes-exe-is-its-replacement.md). |
 | B20 | A launcher with no stand-in is not found, and the script completes without its model. | No bug: the script does the same under any queue that lacks that launcher. |
 | B21 | `wait` and `fetch` exit 0 for a job that missed a late input. | Fixed: [late-forcing-file-reads-as-absent](bugs/late-forcing-file-reads-as-absent.md). |
 | B22 | A checkpoint counts with a damaged chunk at its second site. | For new chunks, fixed: [copy-counts-before-it-is-read-back](bugs/copy-counts-before-it-is-read-back.md). Rot in a reused chunk is a [stated limit](../docs/storage.md#what-is-checked). |
-| B23 | A rerun, or a job that a script submits, is acknowledged without counting its dataset's copies again. | Not tried. |
+| B23 | A rerun, or a job that a script submits, is acknowledged without counting its dataset's copies again. | It shows: a rerun was acknowledged with one copy, and completed. With none it was acknowledged, and failed with the file's name. A [stated limit](../docs/promises.md#datasets). |
 | B24 | After a store is wiped, archived jobs' data has one copy until a whole audit ends, which with 83,000 roots was never seen. | Not tried. |
 | B25 | A cut that a node took by itself is forgotten when two servers restart. | Fixed: [self-saved-cut-is-forgotten-at-a-restart](bugs/self-saved-cut-is-forgotten-at-a-restart.md). |
 | B26 | Revoking a `local` site's agent loses unsaved work, and `down` names the wrong cause. | No loss: the nodes saved the job by themselves. At the release `down` waited 100 s and gave a false warning, which has no test and was not tried again. |
@@ -87,7 +87,7 @@ These tables give each row's outcome. A link leads to the bug's own file. An ope
 | B33 | `add-site --daemons batch` stops the service. | Fixed: [add-site-with-queued-daemons-stops-service](bugs/add-site-with-queued-daemons-stops-service.md). |
 | B34 | A fetch waits without a limit for a server whose reads hang. | Fixed: [hung-reads-at-one-store-hang-fetch](bugs/hung-reads-at-one-store-hang-fetch.md), [hung-reads-at-one-store-stop-jobs](bugs/hung-reads-at-one-store-stop-jobs.md), [hung-reads-at-one-store-block-submissions](bugs/hung-reads-at-one-store-block-submissions.md). |
 | B35 | A delivery waits while its one store server is down, though the site has another. | A [stated limit](../docs/delivery.md#when-dir-is-full-missing-or-out-of-reach). Not tried. |
-| B36 | An accumulate never reaches a target that spins with no MPI call, where `mpiexec` on one node delivers it. | Not tried. |
+| B36 | An accumulate never reaches a target that spins with no MPI call, where `mpiexec` on one node delivers it. | Open, with a test: [mpich-accumulate-waits-for-spinning-target](bugs/mpich-accumulate-waits-for-spinning-target.md). |
 | B37 | A process that spins and cannot park keeps its job without checkpoints. | Not tried. |
 | B38 | A thread that wakes on a timer hides a deadlock. | Open, with a test: [heartbeat-thread-hides-a-deadlock](bugs/heartbeat-thread-hides-a-deadlock.md). |
 | B39 | A wait with a time limit passes for stuck. | Open, with a test: [timed-wait-passes-for-stuck](bugs/timed-wait-passes-for-stuck.md). |
@@ -96,9 +96,9 @@ These tables give each row's outcome. A link leads to the bug's own file. An ope
 | B42 | If the node of a site's daemons stays off, its store needs a person to start again. | A [stated limit](../docs/strict-centres.md), since two servers must never share a `path`. |
 | B43 | An index of version 1 cannot be migrated on a full disk. | Not tried. |
 | B44 | A rank's own SIGKILL passes for a node's fault. | Fixed: [ranks-own-sigkill-runs-job-three-times](bugs/ranks-own-sigkill-runs-job-three-times.md). |
-| B45 | A watchdog `(sleep 1h; kill $$) &`, or `ssh-agent`, fails a finished job after `--linger`. | Not tried. |
+| B45 | A watchdog `(sleep 1h; kill $$) &`, or `ssh-agent`, fails a finished job after `--linger`. | No bug, and a [stated limit](../docs/jobs.md#background-processes). In a rank both fail the job and keep its files, where MPICH's `mpiexec` waits for them too. A batch script with the watchdog completes, unless `--linger` is given. |
 | B46 | A purge that goes by modification times takes a running job's old inputs from its node. | Not tried. |
-| B47 | `uv run`, astropy, joblib and `script` fail a job. | Not tried. |
+| B47 | `uv run`, astropy, joblib and `script` fail a job. | Open, with a test: [astropy-and-joblib-fail-the-job](bugs/astropy-and-joblib-fail-the-job.md). `uv run` fails loudly, and ran with [the manual's remedy](../docs/files.md#what-is-refused). `script` fails, and the job goes on. |
 | B48 | `scontrol requeue`, `sinfo` and `sshare` fail a batch script. A `#!/bin/sh` script that counts on bash goes wrong. | The first is a [stated limit](../docs/batch-scripts.md#the-queues-commands). The second was not tried. |
 | B49 | A signal mask that an inline `syscall` sets kills a rank on a provider. | Open, with a test: [inline-signal-mask-kills-rank-on-provider](bugs/inline-signal-mask-kills-rank-on-provider.md). |
 | B50 | With Intel MPI, a scatter of zero items into a larger room aborts. | No bug: it aborts under Intel's own launcher too. |
@@ -107,7 +107,7 @@ These tables give each row's outcome. A link leads to the bug's own file. An ope
 | B53 | A later leg's login differs from a real one in 7 of 16 chains with modules: six lack an entry of `MANPATH`, and one is refused. | Those chains were not run again. A like fault, fixed: [profiles-program-reads-a-variable](bugs/profiles-program-reads-a-variable.md). Open, with a test: [profiles-library-reads-a-variable](bugs/profiles-library-reads-a-variable.md). |
 | B54 | Installing any package refuses an honest repeat under a key. | It shows for a `tcsh` script, which lists its `PATH`. A [stated limit](../docs/jobs.md#repeats-under-a-key). |
 | B55 | Two members that fail by themselves set a sound node aside. Strikes are lost at a change of leader. | The first did not show, in one sweep of 24 members. The second was not tried. |
-| B56 | A job's last line keeps U+202E and the rest of an escape, and is missing after 9 MB of blank lines. | It shows. Not fixed, and it has no test. |
+| B56 | A job's last line keeps U+202E and the rest of an escape, and is missing after 9 MB of blank lines. | The first two are [fixed](bugs/quiet-member-is-listed-as-silent.md) for the command line, and the web page was not tried. The blank lines are not fixed, and have no test. |
 | B57 | A script that sends no message runs on without a lease. | No harm showed: a cut-off script made no write, file, folder or link after its lease. |
 | B58 | A site that its budget has closed does not open for a spanning job that it could afford. | Not tried. |
 | B59 | `logs` misses a rewritten output file whose first 4 KiB are unchanged. | Fixed: [logs-keeps-old-end-of-rewritten-output](bugs/logs-keeps-old-end-of-rewritten-output.md). |
@@ -120,16 +120,16 @@ These tables give each row's outcome. A link leads to the bug's own file. An ope
 | C2 | `apply` drops the warning that a job could not be checkpointed. | Fixed: [apply-drops-work-in-silence](bugs/apply-drops-work-in-silence.md). |
 | C3 | An adopted site's daemons stay stopped if its `up` fails and its file is unchanged. | Not tried. |
 | C4 | `apply` had never removed a site, resumed an upgrade or run with three coordinators. | Fixed: [apply-stops-the-whole-service](bugs/apply-stops-the-whole-service.md), [apply-leaves-revoked-coordinator-in-etcd](bugs/apply-leaves-revoked-coordinator-in-etcd.md), [failed-apply-leaves-sites-apart](bugs/failed-apply-leaves-sites-apart.md), [next-upgrade-holds-no-job](bugs/next-upgrade-holds-no-job.md), [upgrade-with-removed-site-cannot-save-jobs](bugs/upgrade-with-removed-site-cannot-save-jobs.md). |
-| C5 | `add-site --via --daemons batch` had not returned after nine minutes. | Not tried. |
+| C5 | `add-site --via --daemons batch` had not returned after nine minutes. | It did not show: with a real sshd and Slurm, the command took 44 s, and a job then ran. |
 | C6 | cron on another host could start a site during a backup. | Fixed: [backup-is-not-still-at-batch-site](bugs/backup-is-not-still-at-batch-site.md). |
 | C7 | Nothing keeps a second server off a store's `path`. | Fixed: [two-stores-share-one-path](bugs/two-stores-share-one-path.md). |
-| C8 | A counted checkpoint was whole at one site only, in a campaign of faults. | Not tried. |
-| C9 | In that campaign, four legs' last `hist.index` was "never delivered". | Not tried. |
-| C10 | Three members lost both copies of a dataset's file, and only one failed for it. | Not tried. |
+| C8 | A counted checkpoint was whole at one site only, in a campaign of faults. | No bug, by reading: a job drops its checkpoints once its output counts, though it reads as running until it has delivered. The checker's excuse is [narrowed to that](excuses-in-fault-tests.md). The seed was not run again. |
+| C9 | In that campaign, four legs' last `hist.index` was "never delivered". | No bug, by [that run's record](final-promise-check.md): the watch began after the next leg had replaced the file, with the right bytes. The seed was not run again. |
+| C10 | Three members lost both copies of a dataset's file, and only one failed for it. | No bug. With both copies changed under three real jobs, the one that had read the file before got the old bytes again, the one that never read it completed, and the one that read it first then failed with its name. |
 | C11 | A delivery on three sites restarted seven times at one site. | It did not show, with 800 MB through quotas of 150 MB on three sites. |
-| C12 | A script of 1,000 steps ended before its last step. | It did not show, in one run. |
+| C12 | A script of 1,000 steps ended before its last step. | It did not show in two runs, in the second of which each step's output was compared. |
 | C13 | A benchmark waited ten minutes for ranks that were not there. | Not tried. |
-| C14 | ROMS printed other results than under `mpiexec` in two cases. | Not tried. |
+| C14 | ROMS printed other results than under `mpiexec` in two cases. | It did not show with small grids of ROMS's benchmark on one node. On 2 x 2, 2 x 3 and 3 x 2 tiles, the 200 steps' figures were those of MPICH 4.0's `mpiexec`, and other lines came in another order. For the last two, all 77 variables of the restart file were compared, and were equal to the bit. The 24 ranks of one original case were not tried. |
 | C15 | Under Open MPI a random test stopped near an `MPI_Ialltoallv` on `MPI_COMM_SELF`. | It did not show, in 20,000 such calls under each of Open MPI and MPICH. |
 | C16 | Fifteen lines that differed under Intel MPI were put down to the order of additions. | Not tried: the program is lost. |
 | C17 | Two of six campaigns stalled with `setgid` on a provider, for a cause that was only reasoned. | Not tried. |
@@ -163,4 +163,4 @@ See [excuses-in-fault-tests](excuses-in-fault-tests.md).
 |---|---|---|
 | E1 | In a campaign of faults, a rank's `popen` gave nothing. | The campaign had probably killed that child, since a directed kill gave the same words. Not tried again. |
 | E2 | In a campaign of deliveries, no process had been restored. | No fault had struck a pilot, and the test now adds one. Not tried again. |
-| E3 | Equal chunks that arrived together each reserved room. The fix left out packs that nodes write themselves. | Not tried. |
+| E3 | Equal chunks that arrived together each reserved room. The fix left out packs that nodes write themselves. | It shows, and costs only a cut. Four nodes with the same 169 MB filled a quota of 400 MB, since a pack keeps its duplicates. That cut failed, and the next counted 4 s later. A cut before a pilot's end was not tried. |
