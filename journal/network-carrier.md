@@ -49,7 +49,8 @@ reads anything then has saved bytes from both before and after those packets, in
 ## Manual progress
 
 A socket's bytes arrive whatever the sender does next. A provider's may wait for the sender's next poll, and `ofi_rxm` accepts a connection only while the receiver polls. So the thread
-that serves windows now polls the port too, after 10 ms without an MPI call. It delivers nothing.
+that serves windows now polls the port too, after 10 ms without an MPI call. It delivers nothing until it holds 2 MB
+(`bugs/posted-receives-take-memory-twice.md`).
 
 **A wrong guess.** At first that thread ran until the process ended, to answer peers that were still in `MPI_Finalize`. A program that ends by `pthread_exit` would then never end; I found that by
 reading. Now the thread ends with MPI, and the proxy tells a finishing rank that its peer has left.

@@ -15,6 +15,7 @@
 struct node_page {
     _Alignas(64) _Atomic int64_t lease_until_ns; /* on CLOCK_BOOTTIME; the proxy writes it */
     int64_t level; /* written before any process starts */
+    _Atomic int64_t sets_masks_unseen; /* written before code with its own `rt_sigprocmask` runs */
 };
 
 #define JOB_DIR_FD 800 /* every process has the job's directory open as this descriptor */

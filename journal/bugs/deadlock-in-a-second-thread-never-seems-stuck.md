@@ -1,17 +1,12 @@
 # Ranks deadlock in MPI in a thread other than the main one, and `--fail-if-stuck` never ends the job
 
-**Open.** `tests/known_issues/cases/deadlock-in-a-second-thread-never-seems-stuck/` shows it.
+Found by the tester of what runs inside the ranks. Under MPI_THREAD_MULTIPLE each of two ranks has a thread in MPI_Recv for the other, and
+its main thread in pthread_join. The job has `--fail-if-stuck 5s`. It is still `running` after 40 s, and uses its cores in full.
 
-Kind: hang
-Rank: 3
-Area: Stuck
-Promise: docs/stuck-jobs.md, "A job makes no progress while no message is sent, and all its processes wait in MPI"; "With `--fail-if-stuck D` it fails after D"
-Trigger: Under MPI_THREAD_MULTIPLE each of two ranks has a thread in MPI_Recv for the other, and its main thread in pthread_join. The job has `--fail-if-stuck 5s`.
-Expected: The job fails after about 5 s with the stacks.
-Got: It is still `running` after 40 s, and uses its cores in full.
-Cause: Once a second thread has used MPI, a wait never sleeps (native/fabric/transport/waiting.c:117). src/towline/pilot/node/progress.py:96 takes a busy thread for a poller only if it is the main one and the only one. Read.
-Repeats: 2 of 2
-Control: The same deadlock in the main thread fails in time.
-Known: no. journal/bugs/threaded-rank-seems-stuck.md admits only threads that wake on a timer.
-Fix: Let the fabric say in the mailbox which threads wait in MPI, and judge each thread by that. By reading, `MPIR_CVAR_ASYNC_PROGRESS=1`, which docs/mpi.md advises, and MPI calls inside an OpenMP region hide a deadlock in the same way.
-Found by: the tester of what runs inside the ranks
+**Cause.** A busy thread was taken for one that polls only if it was the main one, and the only one.
+
+**Fix.** The mailbox sums the waits of all threads, and each adds at most the time that has passed. So if N threads have run and the sum is
+nearly N times that, all of them wait in MPI. Such a rank counts as blocked, and not as awaiting messages: its polling thread may only serve
+a main thread that a script is about to feed.
+
+**Test.** `tests/end_to_end/test_stuck_and_crashed.py`, modes `joined` and `receive`.

@@ -1,17 +1,14 @@
 # Ranks deadlock on a file lock, and `--fail-if-stuck` never ends the job
 
-**Open.** `tests/known_issues/cases/file-lock-deadlock-never-seems-stuck/` shows it.
+Found by the tester of what runs inside the ranks. One rank holds `flock` on a file of the working directory and waits in MPI_Barrier. The
+other waits for that lock. The job has `--fail-if-stuck 5s`. It is still `running` after 40 s. `towline stacks` also shows the waiting rank
+in "patched_entry (Towline)", and not in `flock`.
 
-Kind: hang
-Rank: 3
-Area: Stuck
-Promise: docs/stuck-jobs.md, "A job makes no progress while no message is sent, and all its processes wait in MPI, or without a time limit for a lock"; "With `--fail-if-stuck D` it fails after D"
-Trigger: One rank holds `flock` on a file of the working directory and waits in MPI_Barrier. The other waits for that lock. The job has `--fail-if-stuck 5s`.
-Expected: The job fails after about 5 s with the stacks.
-Got: It is still `running` after 40 s. `towline stacks` also shows the waiting rank in "patched_entry (Towline)", and not in `flock`.
-Cause: src/towline/pilot/node/progress.py:123 knows only reads of pipes, futexes, pause, sigsuspend and waits for children. A wait for a lock that Towline serves is none of them, so the rank "works". Read.
-Repeats: 2 of 2
-Control: The same job fails in time if both ranks wait in MPI_Recv.
-Known: no
-Fix: Have the proxy, which knows who waits for a file's lock, count those threads as blocked. The same goes for `fcntl(F_SETLKW)` and `lockf`, and by reading for the kernel's own `flock` outside the working directory, for `sigwait`, and for a write to a full pipe, all of which the page names.
-Found by: the tester of what runs inside the ranks
+**Cause.** Towline's library waits for a file's lock in short naps, which passed for a sleep of the program's.
+
+**Fix.** Those naps carry a mark in an unused argument, which /proc shows. The kernel's own `flock`, `F_SETLKW` and `sigwait` count as
+endless too. A write to a full pipe does not, since the reader may be the proxy. Processes begun under 1d6c495b lack the mark.
+
+**Test.** `tests/end_to_end/test_stuck_and_crashed.py`, mode `flock`.
+
+**For users.** A wait for a file's lock now counts towards `--fail-if-stuck`, even if another job holds the lock.

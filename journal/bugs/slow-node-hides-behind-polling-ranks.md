@@ -1,17 +1,14 @@
 # Ranks wait for their halos with MPI_Testall and a short nap, and a node that becomes three times slower is not found
 
-**Open.** `tests/known_issues/cases/slow-node-hides-behind-polling-ranks/` shows it.
+Found by the tester of what runs inside the ranks. Two ranks on two nodes call MPI_Testall with `usleep(100)` in between. After 25 s one
+node gets the lab's `node_slow` with a factor of 0.3. Nothing is said within 90 s, and the job stays on the slow node.
 
-Kind: broken promise
-Rank: 3
-Area: Stuck
-Promise: docs/sick-nodes.md, "A node is slow if its ranks compute at least 1.5 times as long as expected for 80 s, and hold up a job whose other nodes are as fast as before", and its jobs "Move once other nodes are free"
-Trigger: Two ranks on two nodes call MPI_Testall with `usleep(100)` in between. After 25 s one node gets the lab's `node_slow` with a factor of 0.3.
-Expected: The node is named as slow after about 40 s, which is four of this lab's measurements, and the job moves.
-Got: Nothing is said within 90 s, and the job stays on the slow node.
-Cause: native/fabric/transport/waiting.c:41 counts every gap of over 20 µs between two polls as computing, also if the thread slept. So the waiting node's cost rises as much as the slow one's, and src/towline/coordinator/state/slow_nodes.py:100-105 finds no laggard. Read.
-Repeats: 2 of 2
-Control: With MPI_Waitall the node is found.
-Known: no
-Fix: Count a gap between two empty polls as waiting if the thread used next to no processor time in it, or name the limit on the page. By reading, the same count makes a deadlock of such ranks pass for work, and understates their waiting in the job's profile.
-Found by: the tester of what runs inside the ranks
+**Cause.** Every gap of over 20 µs between two polls counted as computing, even if the thread slept.
+
+**Fix.** In a gap of 50 µs to 200 ms between empty polls in which the thread slept, the time off the processor counts as waiting. It has its
+own counter, which only the node's pace uses. Adding it to the time waited was rejected: ranks that poll and nap until a set time would be
+failed as stuck.
+
+**Test.** `tests/fabric/test_reported_waits.py`, `test_naps_between_empty_polls_count_as_waiting_for_the_pace`.
+
+**Cost.** One `getrusage` for each gap of over 50 µs after an empty poll.

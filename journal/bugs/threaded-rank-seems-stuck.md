@@ -10,5 +10,6 @@ Found by a model that read `progress.py`, and shown with four programs, each of 
 The cost: a thread that wakes on a timer now hides a deadlock, and so does any second thread or process where the node hides `/proc/PID/syscall`.
 
 **Left as it is.** A thread in `poll` or `epoll_wait` counts as idle even with a time limit, for the sake of MPI libraries' event threads.
+That and the guess about `pause` were mended later: see `timed-wait-passes-for-stuck.md`.
 
 **Test.** `tests/end_to_end/test_stuck_and_crashed.py`.

@@ -14,6 +14,9 @@ struct file_table *file_table;
 
 static void sleep_ns(long duration_ns) { SYS(nanosleep, &((struct timespec){0, duration_ns})); }
 
+/* The kernel ignores the third argument, but shows it in /proc to pilot/node/thread_waits.py. */
+static void nap_for_lock(long duration_ns) { SYS(nanosleep, &((struct timespec){0, duration_ns}), 0, 0x546f774c6f636b); }
+
 /* A nap is about a tenth of the wait so far, so that many waiters leave the proxy its core. */
 void back_off(int tries) {
     long doublings = (tries - YIELDS) / 8;
@@ -133,7 +136,7 @@ long run(struct call *call, long (*handler)(struct call *)) {
         shim_leave();
         if (result == WAIT && interruptions != shim_interruptions()) return -EINTR;
         if (result == WAIT)
-            call->waits++, sleep_ns(wait_ns = wait_ns < LONGEST_WAIT_NS ? 2 * wait_ns : wait_ns);
+            call->waits++, nap_for_lock(wait_ns = wait_ns < LONGEST_WAIT_NS ? 2 * wait_ns : wait_ns);
         else if (result == NO_LEASE)
             shim_await_lease();
         else if (result != ASK && result != AGAIN)

@@ -46,7 +46,9 @@ static int spawn(typeof(posix_spawn) *start, pid_t *pid, const char *path, const
     shim_enter();
     host.__sd = *HOST_SIGNALS(&host.__sd), host.__ss = *HOST_SIGNALS(&host.__ss);
     host.__pgrp = host_pid(host.__pgrp);
+    count_execs(1);
     int error = start(&child, path, actions, &host, argv, PINNED(env));
+    count_execs(-1);
     if (pid && !error) *pid = program_pid(child);
     shim_leave();
     return error;

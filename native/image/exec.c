@@ -8,11 +8,17 @@
 #include <sys/stat.h>
 
 EXPORT int execve(const char *path, char *const argv[], char *const env[]) {
-    return NEXT(execve)(path, argv, PINNED(env));
+    count_execs(1);
+    int result = NEXT(execve)(path, argv, PINNED(env));
+    count_execs(-1);
+    return result;
 }
 
 EXPORT int execvpe(const char *name, char *const argv[], char *const env[]) {
-    return NEXT(execvpe)(name, argv, PINNED(env));
+    count_execs(1);
+    int result = NEXT(execvpe)(name, argv, PINNED(env));
+    count_execs(-1);
+    return result;
 }
 
 EXPORT int execv(const char *path, char *const argv[]) { return execve(path, argv, environ); }

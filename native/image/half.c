@@ -5,6 +5,7 @@
 #include <elf.h>
 #include <fcntl.h>
 #include <setjmp.h>
+#include <stdatomic.h>
 #include <sys/mman.h>
 #include <ucontext.h>
 
@@ -154,6 +155,29 @@ static void set_owner(long pid) {
             set_kernels_action(signal, &action, 0);
 }
 
+/* An exec keeps SIG_IGN, but resets the handler that stands in for it. So the kernel gets the program's setting while
+ * any thread starts a program. Not for SIGSYS while the process has a half, which another thread may be calling. */
+void count_execs(int change) {
+    static _Atomic int lock;
+    static int count;
+    unsigned long ignored = 0;
+    for (int signal = 1; half.pid && signal < _NSIG; signal++)
+        if (displaced[signal].sa_handler == SIG_IGN) ignored |= BIT(signal);
+    if (!ignored) return;
+    int is_owner = half.pid == SYS(getpid); /* or else a child of vfork, whose handlers are its own */
+    unsigned long mask = block_signals();
+    while (is_owner && atomic_exchange(&lock, 1)) SYS(sched_yield);
+    if (is_owner) count += change;
+    if (is_owner) ignored &= ~BIT(SIGSYS);
+    for (int signal = 1; signal < _NSIG; signal++) {
+        struct sigaction action;
+        if (!(ignored & BIT(signal)) || set_kernels_action(signal, 0, &action) || action.sa_handler != SIG_IGN) continue;
+        (is_owner && !count ? set_kernels_action : NEXT(sigaction))(signal, &action, 0);
+    }
+    if (is_owner) lock = 0;
+    restore_signals(mask);
+}
+
 /* These bring back a saved mask of signals. stacks.c has `__longjmp_chk`. */
 #define JUMPS(name) \
     EXPORT _Noreturn void name(sigjmp_buf target, int value) { \
@@ -191,7 +215,7 @@ static long begin_dispatching(void) {
 long shim_half_call(half_function *function, long a, long b) {
     unsigned long blocked = 0;
     if (dispatching_since != restores + 1 && begin_dispatching()) return HALF_HAS_DIED;
-    if (may_block_faults) {
+    if (may_block_faults || sets_masks_unseen()) {
         SYS(rt_sigprocmask, SIG_UNBLOCK, &(long){FAULT_SIGNALS}, &blocked, sizeof blocked);
         blocked &= FAULT_SIGNALS;
         may_block_faults = blocked || has_linked_contexts;

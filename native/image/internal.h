@@ -85,6 +85,8 @@ void resume_layers(void);
 
 /* half.c */
 #define FAULT_SIGNALS (BIT(SIGSYS) | BIT(SIGSEGV) | BIT(SIGBUS) | BIT(SIGILL) | BIT(SIGFPE))
+int sets_masks_unseen(void); /* some code of the job has a system call of its own for that */
+void count_execs(int change); /* 1 before an exec or a spawn, and -1 after it */
 extern TLS volatile int may_block_faults; /* set it wherever the thread's mask may change */
 /* Every signal handler asks this before it touches a thread's variable, and if so leaves the signal to the next. */
 int is_in_half(void);

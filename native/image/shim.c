@@ -21,6 +21,8 @@ const char *shim_run_dir(void) { return RUN_DIR; }
 int shim_world(void) { return world; }
 const char *shim_world_dir(void) { return world_dir; }
 
+int sets_masks_unseen(void) { return page && page->sets_masks_unseen; }
+
 int shim_has_lease(void) { return !page || host_ns(CLOCK_BOOTTIME) < page->lease_until_ns; }
 
 /* The naps grow, since hundreds of waiting processes could otherwise take the core from the proxy that they wait

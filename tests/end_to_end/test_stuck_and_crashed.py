@@ -76,6 +76,12 @@ def test_a_deadlock_is_said_and_then_fails_the_job_with_its_place(towline, mode)
     assert "made no progress for 10 s" in reason and "go_wrong (troubled.c:" in reason
 
 
+@pytest.mark.parametrize("words", ["flock", "heartbeat", "no-alarm", "joined 0 multiple", "receive 0 main-receives"])
+def test_a_deadlock_is_found_in_any_thread_and_on_a_files_lock(towline, words):
+    said = towline("run", "-n", 2, "--fail-if-stuck", "3s", "./troubled", *words.split(), status=1).stderr
+    assert "made no progress" in said
+
+
 def test_a_script_that_prints_beside_a_deadlocked_step_does_not_hide_it(towline):
     towline.script("job.sh", "while sleep 0.5; do date; done & srun ./troubled receive")
     said = towline("run", "-n", 2, "--fail-if-stuck", "4s", "--batch", "job.sh", status=1).stderr
@@ -102,6 +108,7 @@ async def _snapshot(client, job):
         "srun ./troubled sleep 12",
         "sleep 12 | srun sh -c 'cat; ./troubled nothing'",
         "timeout 12 srun ./troubled thread; true",
+        "bash -c 'coproc cat; timeout 12 cat <&${COPROC[0]}; kill $!'",
     ],
 )
 def test_long_serial_work_is_not_stuck(towline, script):
@@ -109,7 +116,17 @@ def test_long_serial_work_is_not_stuck(towline, script):
     towline("run", "-n", 2, "--fail-if-stuck", "3s", "--batch", "job.sh")
 
 
-@pytest.mark.parametrize("words", ["alarm 12", "compute 12 thread-receives", "sleep 12 main-receives"])
+@pytest.mark.parametrize(
+    "words",
+    [
+        "alarm 12",
+        "compute 12 thread-receives",
+        "sleep 12 main-receives",
+        "sigsuspend 12",
+        "timed-poll 12 main-receives",
+        "timerfd 12 main-receives",
+    ],
+)
 def test_a_rank_is_not_stuck_while_any_of_its_threads_works_or_sleeps(towline, words):
     towline("run", "-n", 2, "--fail-if-stuck", "3s", "./troubled", *words.split())
 

@@ -47,6 +47,19 @@ async def test_the_rank_that_sets_the_pace_counts_its_waits(tmp_path, waits, how
     assert (waited_cpu_s if how == "poll" else waited_s) / 1.3 < reported.waited_s < now_s() - began_s - computed_s
 
 
+async def test_naps_between_empty_polls_count_as_waiting_for_the_pace(tmp_path):
+    script = """if 1:
+        import time
+        from mpi4py import MPI
+        for _ in range(1000):
+            MPI.COMM_WORLD.Iprobe()
+            time.sleep(0.003)
+    """
+    async with Mesh(tmp_path, spec_of(2, sys.executable, "-c", script), [("a", [0, 1])]) as mesh:
+        await mesh.finish()
+        assert min(waited_s for _, waited_s in mesh.fabrics[0].counts().values()) > 2
+
+
 @pytest.mark.parametrize(("sums_over", "groups"), [("model", [[0, 2], [1, 3]]), ("world", None)])
 async def test_components_show_in_the_waits_whatever_the_bytes(tmp_path, sums_over, groups):
     script = f"""if 1:

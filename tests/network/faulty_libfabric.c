@@ -30,7 +30,7 @@ static int fault_is(const char *name) {
 static void before_sending(const void *bytes, size_t size) {
     if (fault_is("lose") || (size > 2000 && fault_is("lose large"))) ++*(char *)bytes;
     if (fault_is("crash")) *(volatile int *)0 = 0;
-    if (fault_is("abort")) abort();
+    if (fault_is("abort") || (fault_is("needs loopback") && !getenv("PSM3_NIC_LOOPBACK"))) abort();
     while (fault_is("hang")) usleep(10000);
 }
 

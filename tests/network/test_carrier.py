@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import os
 import signal
+import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -17,6 +19,7 @@ from towline.pilot.fabric.network import watch
 from towline.pilot.fabric.network.rank_file import RankFile
 from towline.pilot.node.memory_use import use_above
 from towline.pilot.node.progress import ProgressWatch
+from towline.pilot.process import procfs
 from towline.protocol.intervals import Intervals
 
 pytestmark = pytest.mark.usefixtures("on_loopback")
@@ -77,6 +80,24 @@ async def test_a_program_need_not_call_mpi_from_one_thread_or_often(on_shm, case
         await until_carried(mesh)
         await mesh.rounds(5)
         await mesh.cut()
+        await mesh.finish()
+
+
+@pytest.mark.parametrize("network", PROVIDERS)
+async def test_data_for_a_posted_receive_take_no_memory_of_their_own(on_shm, network):
+    async with on_shm("unruly", "posts_early", network=network) as mesh:
+        await until_carried(mesh)
+        await mesh.finish()
+
+
+async def test_the_thread_that_polls_keeps_no_copy_of_thread_local_arrays(on_shm, stop, tmp_path):
+    source = Path(__file__).parents[1] / "fabric/programs/chatter.c"
+    (array := tmp_path / "array.c").write_text("__thread char array[200 << 20];")
+    subprocess.run(["mpicc.mpich", "-w", "-D_GNU_SOURCE", source, array, "-o", tmp_path / "large"], check=True)
+    async with on_shm(tmp_path / "large") as mesh:
+        await until_carried(mesh)
+        pid = mesh.rank_processes[0].pids()[0]
+        await until(lambda: int(procfs.table(pid, "status")[b"RssAnon"].split()[0]) < 300 << 10)
         await mesh.finish()
 
 
@@ -214,7 +235,7 @@ async def test_a_cut_does_not_wait_for_the_confirmations_of_a_rank_that_has_died
             await mesh._cut_once(give_up=True)
 
 
-@pytest.mark.parametrize("case", ["sets_group", "probes_descriptors", "jumps", "workers"])
+@pytest.mark.parametrize("case", ["sets_group", "probes_descriptors", "jumps", "workers", "ignores_faults"])
 async def test_a_program_may_change_its_process_under_the_provider(on_shm, case):
     async with on_shm("unruly", case, store=(store := MemoryStore()), network="tcp;ofi_rxm") as mesh:
         await until_carried(mesh)

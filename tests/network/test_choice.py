@@ -1,5 +1,7 @@
 """How a proxy chooses its node's provider, and what it gives a port."""
 
+import subprocess
+import sys
 import uuid
 from pathlib import Path
 
@@ -30,6 +32,24 @@ async def test_auto_takes_the_first_that_has_a_device_and_passes(tmp_path, monke
     network, why, _ = await choose_network("auto", tmp_path)
     assert network == expected and (why == NO_FAST_NETWORK) == (not devices)
     assert all(f"{name} has failed its check (no route)" in why for name in failing)
+
+
+def test_psm3_is_checked_with_loopback_and_runs_without(fault, tmp_path):
+    fault.write_text("needs loopback")
+    script = """if 1:
+        import dataclasses, sys
+        from towline.pilot.fabric.network import check
+        on_shm = dataclasses.replace(check.provider_named("psm3"), name="shm")
+        check.provider_named = lambda name: on_shm
+        sys.exit(check.main("psm3", sys.argv[1]))
+    """
+    assert "NIC_LOOPBACK" not in port_command(provider_named("psm3"), tmp_path, uuid.uuid4(), 0, 1).decode()
+    subprocess.run([sys.executable, "-c", script, tmp_path], check=True)
+
+
+def test_opx_gets_the_memory_monitor_without_which_it_does_not_open(tmp_path):
+    words = port_command(provider_named("opx"), tmp_path, uuid.uuid4(), 0, 1).split(b"\0")
+    assert b"FI_MR_CACHE_MONITOR=memhooks" in words and b"FI_MR_CACHE_MAX_COUNT=0" not in words
 
 
 async def test_slingshot_does_not_join_allocations_that_have_networks_of_their_own(monkeypatch):

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -9,7 +10,7 @@ import pytest
 from tests.other_mpis.installations import MPIS
 from tests.support import scenario
 from tests.support.lab import running_lab, site, trace, wait_until
-from towline.client import Client
+from towline.client import Client, Job
 
 
 @contextlib.contextmanager
@@ -38,6 +39,14 @@ def until_measured(client, job, network, after_epoch=0):
             return newest.epoch > after_epoch and count >= 4 and newest.network == network and newest
 
     return wait_until(found, 120, f"an incarnation on {network}")
+
+
+def test_a_program_may_block_its_signals_in_assembly(tmp_path):
+    (work := tmp_path / "in").mkdir()
+    subprocess.run(["mpicc.mpich", "-O1", Path(__file__).with_name("masked.c"), "-o", work / "masked"], check=True)
+    with lab_with(tmp_path, kestrel="tcp;ofi_rxm") as lab, Client(lab.home) as client:
+        [status] = client.wait(client.submit(Job(command=["./masked"], ranks=4, input=str(work))), 180)
+        assert status.state == "completed", status.reason
 
 
 def test_a_job_moves_between_sites_with_different_networks_or_none(tmp_path):

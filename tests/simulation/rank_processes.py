@@ -122,7 +122,7 @@ class RankProcesses:
     def stderr_tail(self, rank: int) -> str:
         return ""
 
-    async def progress(self) -> None:
+    async def progress(self, asks_for_timers: bool) -> None:
         """It cannot tell."""
 
     def leftover_names(self) -> list[str]:

@@ -121,6 +121,7 @@ static void open_world(void) {
     int level;
     LIBRARY(MPI_Query_thread, &level);
     if (level == MPI_THREAD_MULTIPLE) fabric_expect_threads();
+    has_one_caller = level != MPI_THREAD_MULTIPLE;
     prepare_world();
     world_is_open = true;
     call_when_freed(FREED_LAST, close_world);

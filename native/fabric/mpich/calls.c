@@ -59,6 +59,7 @@ EXPORT double MPI_Wtime(void) { return PMPI_Wtime(); }
 #define STARTS_SESSION(name) \
     EXPORT int name(ARGS(long)) { \
         fabric_expect_threads(); \
+        has_one_caller = false; \
         int error = NEXT(name)(ARGS()); \
         slab_is_done(); \
         return error; \

@@ -3,11 +3,12 @@
  * - The proxies introduce two ranks. Their streams move here only once a packet of full size has passed each way.
  * - Packets are numbered, and each confirms those that came the other way. Nothing is sent twice: the proxy watches the
  *   counts, and ends the incarnation if they stand still.
- * - A packet is held in the rank's memory if it comes early, or while the program is not in MPI.
+ * - A packet is held in the rank's memory if it comes early, or up to a bound while the program is not in MPI.
  * - A parked rank goes on polling. Once all ranks' packets are confirmed, it hands what it holds to its proxy, which
  *   saves that with the other bytes in flight. The port stays open, and is in no image. */
 #include "network.h"
 #include "carriers.h"
+#include "messages.h"
 #include <fcntl.h>
 #include <string.h>
 #include <sys/mman.h>
@@ -237,7 +238,6 @@ static void packet_arrives(const struct packet *packet, size_t bytes, bool deliv
     may_owe = pair->owes_status = true;
 }
 
-/* Only the program's own MPI calls may have it deliver. */
 static bool poll_port(bool delivers) {
     if (file->orders != orders_seen) follow_orders();
     long count = port ? call_port(port->poll, 0, 0) : 0;
@@ -246,7 +246,12 @@ static bool poll_port(bool delivers) {
     return count > 0;
 }
 
-bool network_stand_by(void) { return port && poll_port(false); }
+/* Past the bound, data go to the receives that asked for them. To stop polling instead would tie up the senders' slots,
+ * which serve their other peers too. */
+bool network_stand_by(void) {
+    enum { MOST_HELD_BYTES = 2 << 20 };
+    return port && (file->unread_bytes > MOST_HELD_BYTES ? progress_on_standby() : poll_port(false));
+}
 
 /* Marks in the streams */
 

@@ -56,6 +56,8 @@ struct mailbox {
     _Atomic uint64_t notices; /* counts sockets sent to the doorbell, and spills written */
     _Atomic uint64_t router_wants_room[MAX_PLANES];
     _Atomic uint64_t relaying, stage; /* see relays.c. Earlier releases have padding here */
+    uint64_t lone_sleeps; /* in a blocking call, while no other thread may call MPI. Padding too, like the next */
+    uint64_t napped_ns; /* by the program, between polls that found nothing */
     OWN_LINE uint64_t phase;
     uint64_t exchanges, waited_ns;
     uint64_t plane; /* the router plane that reads this rank's TO_ROUTER ring */

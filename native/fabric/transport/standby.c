@@ -2,8 +2,10 @@
  * a process has a region open, a thread of Towline's polls whenever the program has not for a while. It does the same
  * for a libfabric provider, which neither connects nor finishes a send unless it is polled. */
 #include "messages.h"
+#include <link.h>
 #include <pthread.h>
 #include <signal.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 
 enum { SHORTEST_NAP_NS = 20000, LONGEST_NAP_NS = 10000000 };
@@ -23,8 +25,21 @@ static bool serve(bool *has_moved) {
     return goes_on;
 }
 
+/* libc has cleared this thread's copy of the program's thread-local arrays. Pages given back read as zeros too. */
+static int give_back_zeros(struct dl_phdr_info *object, size_t size, void *unused) {
+    enum { PAGE_BYTES = 4096, LEAST_BYTES = 1 << 20 /* more than libc has, whose data the thread has used already */ };
+    for (const ElfW(Phdr) *part = object->dlpi_phdr; part < object->dlpi_phdr + object->dlpi_phnum; part++) {
+        long block = (long)object->dlpi_tls_data;
+        if (part->p_type != PT_TLS || !block || part->p_memsz - part->p_filesz < LEAST_BYTES) continue;
+        long start = (block + part->p_filesz + PAGE_BYTES - 1) & -PAGE_BYTES;
+        SYS(madvise, start, ((block + part->p_memsz) & -PAGE_BYTES) - start, MADV_DONTNEED);
+    }
+    return 0;
+}
+
 static void *stand_by(void *unused) {
     SYS(prctl, PR_SET_NAME, "towline-standby"); /* pilot/node/progress.py knows it by that */
+    dl_iterate_phdr(give_back_zeros, NULL);
     for (long nap_ns = LONGEST_NAP_NS;;) {
         bool has_moved = false;
         SYS(nanosleep, &((struct timespec){0, nap_ns}));

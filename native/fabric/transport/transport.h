@@ -121,6 +121,7 @@ void progress(void);
 bool progress_for(int peer);
 /* If set, it is called now and then while a thread keeps calling sched_yield from `caller`, and never polls. */
 extern void (*on_spinning)(void *caller);
+extern bool has_one_caller; /* the MPI library lets in one thread at a time */
 void note_send(void);
 /* `crossings`: how often a message passed between two processes for the completed op. 0 for a send, and 2 for a
  * request's answer. */

@@ -2,6 +2,7 @@
  * tests, so a process sleeps only inside a call that is known to block. It holds the library's lock meanwhile, so it
  * also never sleeps once a second thread has used MPI. In all other cases it polls, and offers its core to others. */
 #include "messages.h"
+#include <sys/resource.h>
 
 enum { POLLS_PER_LOOK = 16, LOOKS_PER_YIELD_ON_OWN_CORE = 16, YIELDS_OF_A_SPIN = 1024 };
 enum { SHORTEST_NAP_NS = 2000000, LONGEST_NAP_NS = 50000000, SHORTEST_RETRY_NS = 20000, LONGEST_RETRY_NS = 2000000 };
@@ -17,10 +18,14 @@ static __thread struct {
     unsigned yields; /* since it last polled */
     int64_t idle_since_ns; /* 0 outside a blocking call */
     int64_t counted_until_ns; /* of its present wait. 0 if it is not waiting */
+    struct use {
+        int64_t at_ns, cpu_ns, sleeps;
+    } use; /* at the last long gap of its present wait. Zeros before the first */
 } thread;
 static int threads;
 static _Atomic bool has_polled, is_asleep;
 void (*on_spinning)(void *caller);
+bool has_one_caller;
 
 /* An exchange is a send and then a wait for a message. The scheduler charges each with a crossing between sites. */
 static bool has_sent;
@@ -36,16 +41,32 @@ static void count_thread(void) {
     thread.counted = true;
 }
 
+/* A thread that sleeps between its polls waits too. This is counted apart, since it may be waiting for a set time. */
+static void count_naps(int64_t now, int64_t gap_ns) {
+    enum { SHORTEST_NAP_OF_PROGRAM_NS = 50000, LONGEST_NAP_OF_PROGRAM_NS = 200000000 };
+    struct rusage usage;
+    if (gap_ns < SHORTEST_NAP_OF_PROGRAM_NS || SYS(getrusage, RUSAGE_THREAD, &usage)) return;
+    struct timeval user = usage.ru_utime, kernel = usage.ru_stime;
+    int64_t cpu_us = (user.tv_sec + kernel.tv_sec) * 1000000 + user.tv_usec + kernel.tv_usec;
+    struct use last = thread.use;
+    thread.use = (struct use){now, cpu_us * 1000, usage.ru_nvcsw};
+    if (last.at_ns && thread.use.sleeps > last.sleeps && gap_ns < LONGEST_NAP_OF_PROGRAM_NS)
+        own->napped_ns += gap_ns - MIN(gap_ns, MAX(0, thread.use.cpu_ns - last.cpu_ns));
+}
+
 static int64_t count_waiting(bool in_transport) {
     int64_t now = now_ns(), gap_ns = now - thread.counted_until_ns;
-    if (thread.counted_until_ns && (in_transport || gap_ns < LONGEST_POLLING_GAP_NS)) own->waited_ns += gap_ns;
+    if (thread.counted_until_ns && (in_transport || gap_ns < LONGEST_POLLING_GAP_NS))
+        own->waited_ns += gap_ns;
+    else if (thread.counted_until_ns)
+        count_naps(now, gap_ns);
     return thread.counted_until_ns = now;
 }
 
 static void end_idling(void) {
     count_thread();
     if (thread.counted_until_ns) count_waiting(thread.idle_since_ns);
-    thread.empty_polls = thread.idle_since_ns = thread.counted_until_ns = 0;
+    thread.empty_polls = thread.idle_since_ns = thread.counted_until_ns = thread.use.at_ns = 0;
 }
 
 static void end_exchange(void) {
@@ -103,6 +124,7 @@ static int64_t spin_ns(void) {
 
 static void sleep_for(int64_t ns) {
     is_asleep = true;
+    if (has_one_caller) own->lone_sleeps++;
     carriers_sleep(ns);
     is_asleep = false;
 }

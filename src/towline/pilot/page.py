@@ -25,3 +25,6 @@ class NodePage:
     @property
     def leased(self) -> bool:
         return bool(now_s() * 1e9 < self._page.lease_until_ns)
+
+    def note_unseen_masks(self) -> None:
+        self._page.sets_masks_unseen = 1

@@ -159,6 +159,8 @@ class ListLooks(Message):
 class CheckProgress(Message):
     """-> Progress since the last such call, or None if the node cannot tell."""
 
+    asks_for_timers: bool = False  # which parks the processes for a moment
+
 
 Activity = Literal["works", "awaits messages", "blocked"]  # blocked: outside MPI, in a wait that has no time limit
 

@@ -1,10 +1,14 @@
 /* Rank 1 does as its argument says, while the others wait for it. */
+#include <fcntl.h>
 #include <mpi.h>
+#include <poll.h>
 #include <pthread.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/file.h>
+#include <sys/timerfd.h>
 #include <unistd.h>
 
 static const char *mode;
@@ -16,6 +20,10 @@ static void *compute(void *seconds) {
     return 0;
 }
 
+static void *beat(void *unused) {
+    for (;;) sleep(1);
+}
+
 static void wake(int signal) {}
 
 __attribute__((noinline)) void go_wrong(long seconds) {
@@ -25,13 +33,24 @@ __attribute__((noinline)) void go_wrong(long seconds) {
     MPI_Request request;
     int flag = 0, word;
     if (is("thread")) pthread_create(&thread, 0, compute, (void *)1000000);
-    if (is("receive") || is("thread")) MPI_Recv(&word, 1, MPI_INT, 0, 7, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    if (is("heartbeat")) pthread_create(&thread, 0, beat, 0);
+    if (is("receive") || is("thread") || is("heartbeat"))
+        MPI_Recv(&word, 1, MPI_INT, 0, 7, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
     if (is("poll")) MPI_Irecv(&word, 1, MPI_INT, 0, 7, MPI_COMM_WORLD, &request);
     while (is("poll") && !flag) MPI_Test(&request, &flag, MPI_STATUS_IGNORE);
     while (is("lock")) pthread_mutex_lock(&lock);
     if (is("compute")) compute((void *)seconds);
     if (is("sleep")) sleep(seconds);
     if (is("alarm") && signal(SIGALRM, wake) != SIG_ERR && !alarm(seconds)) pause();
+    if (is("sigsuspend") && signal(SIGALRM, wake) != SIG_ERR && !alarm(seconds)) sigsuspend(&(sigset_t){0});
+    if (is("no-alarm") && signal(SIGALRM, wake) != SIG_ERR) pause();
+    while (is("timed-poll") && seconds--) poll(0, 0, 1000);
+    if (is("timerfd")) {
+        struct pollfd timer = {timerfd_create(CLOCK_MONOTONIC, 0), POLLIN};
+        timerfd_settime(timer.fd, 0, &(struct itimerspec){.it_value = {seconds}}, 0);
+        poll(&timer, 1, -1);
+    }
+    while (is("flock")) flock(open("log", O_CREAT | O_RDWR, 0644), LOCK_EX);
     if (is("stop")) raise(SIGSTOP);
     if (is("fault") && !sigaction(SIGSEGV, 0, &action) && action.sa_handler == SIG_DFL) *(volatile int *)8 = 1;
     if (is("abort")) abort();
@@ -70,6 +89,7 @@ int main(int argc, char **argv) {
     MPI_Barrier(MPI_COMM_WORLD);
     pthread_t thread;
     if (rank == 1 && is("fault in a thread") && !pthread_create(&thread, 0, fault, 0)) pthread_join(thread, 0);
+    if (rank == 1 && is("joined") && !pthread_create(&thread, 0, receive, 0)) pthread_join(thread, 0);
     if (rank == 1 && argc > 3) go_wrong_beside_a_receiver(atol(argv[2]), !strcmp(argv[3], "main-receives"));
     if (rank == 1 && argc <= 3) go_wrong(argc > 2 ? atol(argv[2]) : 0);
     MPI_Barrier(MPI_COMM_WORLD);

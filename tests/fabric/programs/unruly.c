@@ -242,6 +242,42 @@ static void limits_files(void) {
     }
 }
 
+static void ignores_faults(void) {
+    const char *command = "kill -FPE $$; kill -ILL $$; kill -BUS $$";
+    signal(SIGFPE, SIG_IGN), signal(SIGILL, SIG_IGN), signal(SIGBUS, SIG_IGN);
+    while (go_on()) {
+        swap_with_neighbours(20);
+        int status, child = vfork();
+        if (!child) _exit(execl("/bin/sh", "sh", "-c", command, NULL));
+        CHECK(waitpid(child, &status, 0) == child && !status && !system(command));
+    }
+}
+
+static long anonymous_kb(void) {
+    char line[1000];
+    long size_kb = 0;
+    FILE *status = fopen("/proc/self/status", "r");
+    while (fgets(line, sizeof line, status)) sscanf(line, "RssAnon: %ld", &size_kb);
+    fclose(status);
+    return size_kb;
+}
+
+/* Rank 1 stays out of MPI until all that it has asked for has been sent. */
+static void posts_early(void) {
+    static char bytes[15 << 20];
+    MPI_Request request;
+    memset(bytes, me, sizeof bytes);
+    while (go_on()) swap_with_neighbours(20);
+    if (me == 0) MPI_Send(bytes, sizeof bytes, MPI_CHAR, 1, 9, WORLD), close(creat("sent", 0600));
+    if (me == 0) return;
+    MPI_Probe(0, 9, WORLD, MPI_STATUS_IGNORE);
+    long before_kb = anonymous_kb();
+    MPI_Irecv(bytes, sizeof bytes, MPI_CHAR, 0, 9, WORLD, &request);
+    while (access("sent", F_OK)) usleep(1000);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
+    CHECK(!memchr(bytes, 1, sizeof bytes) && anonymous_kb() - before_kb < 10 << 10);
+}
+
 int main(int argc, char **argv) {
     join(MPI_THREAD_SERIALIZED);
 #define CASE(name) \
@@ -259,6 +295,8 @@ int main(int argc, char **argv) {
     CASE(sets_group);
     CASE(probes_descriptors);
     CASE(jumps);
+    CASE(ignores_faults);
+    CASE(posts_early);
     CASE(limits_files);
     MPI_Finalize();
 }

@@ -44,7 +44,8 @@ class NodePage(ctypes.Structure):
     _fields_ = [
         ("lease_until_ns", ctypes.c_int64),
         ("level", ctypes.c_int64),
-        ("_padding_16", ctypes.c_uint8 * 48),
+        ("sets_masks_unseen", ctypes.c_int64),
+        ("_padding_24", ctypes.c_uint8 * 40),
     ]
 
 

@@ -299,7 +299,7 @@ class Fabric:
     def counts(self) -> dict[int, tuple[int, float]]:
         """The exchanges of each rank here, and for how long it has waited for messages."""
         boxes = ((rank, self._mailboxes[rank]) for rank in self._local if rank in self._mailboxes)
-        return {rank: (mailbox.exchanges, mailbox.waited_s) for rank, mailbox in boxes}
+        return {rank: (mailbox.exchanges, mailbox.waited_s + mailbox.napped_s) for rank, mailbox in boxes}
 
     def profile(self) -> Traffic:
         if not self._mailboxes:

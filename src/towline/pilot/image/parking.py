@@ -176,9 +176,13 @@ def _give_up_on(running: list[int], parked: Parked, waited_s: float) -> None:
             if waited_s > _LIMIT_S and (why := _why_still(pid, status[b"State"].strip()[:1])):
                 text = f"{procfs.name(pid)} did not stop for a checkpoint within {_LIMIT_S:.0f} s: {why}"
                 raise StandsStill(text, pid, _where_threads_stand(pid))
+            if waited_s > _LIMIT_S and status[b"State"].strip().startswith(b"T"):
+                raise CannotCut(
+                    f"a signal keeps {procfs.name(pid)}, which is no rank, suspended. Let it wait on a pipe instead"
+                )
             if waited_s > _LIMIT_S:
                 text = (
-                    f"{procfs.name(pid)} did not stop within {_LIMIT_S:.0f} s: it is suspended, waits for a file"
+                    f"{procfs.name(pid)} did not stop within {_LIMIT_S:.0f} s: it waits for a file"
                     " system, or has a thread that blocks all signals without going through libc"
                 )
                 raise DidNotStop(text, pid, _where_threads_stand(pid))

@@ -8,14 +8,32 @@ from collections.abc import Iterable
 
 from towline.host.clock import now_s
 from towline.pilot.process import procfs
+from towline.pilot.process.pids import rank_of
 
 LIMIT_S = 20.0
 _LOOKS = 3  # if a queue suspends the proxy too, one look may come just before that and one just after
-_USER_TIME, _SYSTEM_TIME = 14, 15
+_USER_TIME, _SYSTEM_TIME, _START_TIME = 14, 15, 22
 
 
 def is_suspended_rank(pid: int) -> bool:
-    return procfs.table(pid, "status")[b"State"].strip().startswith(b"T") and b"/libmpi" in procfs.read(pid, "maps")
+    return procfs.stat(pid).state == b"T" and b"/libmpi" in procfs.read(pid, "maps") and not _is_helper(pid)
+
+
+def _is_helper(pid: int) -> bool:
+    """Whether an older process has joined the world as the same rank. That is an ancestor, unless this is an orphan."""
+    rank, top = rank_of(pid), pid
+    with contextlib.suppress(PermissionError):  # which no process of the rank gives
+        while rank is not None and rank_of(top) == rank:
+            top = procfs.stat(top).parent
+    family = list(procfs.children(top))
+    for other in family:
+        with contextlib.suppress(OSError):
+            if rank_of(other) == rank and other != pid:
+                family += procfs.children(other)
+                is_older = (procfs.stat(other).field(_START_TIME), other) < (procfs.stat(pid).field(_START_TIME), pid)
+                if is_older and b"/fabric.node" in procfs.read(other, "maps"):
+                    return True
+    return False
 
 
 class Suspensions:

@@ -35,15 +35,16 @@ async def stacks_of(nodes: Gang) -> list[Stack]:
 async def watch_progress(nodes: Gang, is_stalled: Callable[[], object], report: Callable[[Report], None]) -> Failure:
     """Returns only if the job is to fail."""
     own, limit_s, was_said = nodes.own, nodes.launch.spec.fail_if_stuck_s, False
-    looked_s = now_s()
+    looked_s, said_after_s = now_s(), min(SAID_AFTER_S, (limit_s or 2 * SAID_AFTER_S) / 2)
     while not limit_s or own.stuck_s < limit_s:
-        answers = await nodes.ask_all(CheckProgress(), Progress | None)
         gap_s, looked_s = min(now_s() - looked_s, 2 * _LOOK_S), now_s()
+        is_decisive = any(own.stuck_s < each_s <= own.stuck_s + gap_s for each_s in (said_after_s, limit_s or 0.0))
+        answers = await nodes.ask_all(CheckProgress(asks_for_timers=is_decisive), Progress | None)
         if is_working := any(each and "works" in each.ranks for each in answers):
             own.stuck_s = 0.0
         elif all(answers) and not is_stalled():
             own.stuck_s = own.stuck_s + gap_s if is_stuck(answers) else 0.0
-        if was_said != (own.stuck_s >= min(SAID_AFTER_S, (limit_s or 2 * SAID_AFTER_S) / 2)):
+        if was_said != (own.stuck_s >= said_after_s):
             was_said = not was_said
             report(Stuck(incarnation=nodes.launch.incarnation, is_stuck=was_said, for_s=own.stuck_s))
         if not limit_s or own.stuck_s < limit_s:

@@ -28,8 +28,15 @@ class Diagnosis:
     def _mailboxes(self) -> dict[int, Mailbox]:
         return {rank: box for each in self._steps if each.fabric for rank, box in each.fabric.mailboxes().items()}
 
-    async def progress(self) -> Progress | None:
-        return await self._watch.look()
+    async def progress(self, asks_for_timers: bool) -> Progress | None:
+        progress = await self._watch.look()
+        if asks_for_timers and progress and "works" not in progress.ranks:
+            with self._watch.suspended():
+                alarms = await self._reader.alarms()
+            if alarms is None:
+                return None
+            self._watch.allow_for(alarms, progress)
+        return progress
 
     async def stacks(self) -> list[Stack]:
         with self._watch.suspended():

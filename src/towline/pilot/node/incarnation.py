@@ -249,8 +249,8 @@ class NodeIncarnation:
             case gang.Measure():
                 traffic = msgspec.structs.asdict(self.steps.traffic())
                 return msgspec.convert(traffic | {"resident_bytes": self.resident_bytes()}, gang.Usage)
-            case gang.CheckProgress():
-                return await self._rank_processes.diagnosis.progress()
+            case gang.CheckProgress(asks_for_timers=asks_for_timers):
+                return await self._rank_processes.diagnosis.progress(asks_for_timers)
             case GetStacks():
                 return await self._rank_processes.diagnosis.stacks()
             case gang.MeasurePace():

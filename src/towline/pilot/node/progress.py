@@ -7,22 +7,21 @@ serial work for which all the others wait.
 import asyncio
 import contextlib
 import os
-import signal
-import stat
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
 from towline.host.clock import now_s
 from towline.pilot.contracts import Ranks
 from towline.pilot.fabric.router.node_file import Mailbox
+from towline.pilot.node.thread_waits import is_idle, waits_without_limit
 from towline.pilot.process import procfs
+from towline.pilot.stacks.alarms import Alarm
 from towline.protocol.gang import Activity, Progress
 
 _LEAST_WAITING_OF_WALL, _LEAST_WAITING_OF_CPU, _MOST_IDLE_CPU = 0.25, 0.9, 0.02
+_MOST_UNCOUNTED_OF_WALL = 0.25
+_SWITCHES = (b"voluntary_ctxt_switches", b"nonvoluntary_ctxt_switches")
 _TICK_S = 1 / os.sysconf("SC_CLK_TCK")
-_READ, _PAUSE, _WAIT4, _SIGSUSPEND, _FUTEX, _WAITID = 0, 34, 61, 130, 202, 247
-_EVENT_WAITS = (b"7", b"43", b"232", b"281", b"288")  # poll, epoll and accept. A wait in MPI is in ppoll
-_PRIVATE_FUTEX, _JOIN = 128, 265  # operations. Other futexes may be Towline's own waits for a file or a lease
 _STANDBY_THREAD = b"towline-standby"  # native/fabric/transport/standby.c: its polling is none of the program's work
 
 
@@ -31,7 +30,9 @@ class _Sample:
     at_s: float
     sent_bytes: int
     waited_s: dict[int, float]  # in MPI, by rank
+    lone_sleeps: dict[int, int]
     cpu_s: dict[tuple[int, int], float]  # by process and thread
+    switches: dict[tuple[int, int], int]  # how often each has left its core
 
 
 class ProgressWatch:
@@ -61,13 +62,23 @@ class ProgressWatch:
         families = {owner: pids for owner, pids in self._processes.families().items() if pids}
         waited_s = {owner: each.waited_s for owner, each in mailboxes.items()}
         sent_bytes = sum(sum(each.sent_bytes().values()) for each in mailboxes.values())
-        sample = _Sample(now_s(), sent_bytes, waited_s, await asyncio.to_thread(_cpu_s, families))
+        lone_sleeps = {owner: each.lone_sleeps for owner, each in mailboxes.items()}
+        sample = _Sample(now_s(), sent_bytes, waited_s, lone_sleeps, *await asyncio.to_thread(_use, families))
         last, self._last = self._last, sample if self._processes.can_run and not self._suspensions else None
         if not (last and self._last):
             return None
         if last.sent_bytes != sample.sent_bytes or last.waited_s.keys() != waited_s.keys():
             return Progress(ranks={"works"})
         return await asyncio.to_thread(_Change(last, sample).judge, families)
+
+    def allow_for(self, alarms: Mapping[int, set[Alarm]], progress: Progress) -> None:
+        """A timer is a time limit, unless it only interrupts a lone thread's wait in MPI again and again."""
+        ranks, families = self._mailboxes(), self._processes.families()
+        for owner, kinds in alarms.items():
+            activities = progress.ranks if owner in ranks else progress.scripts
+            only_interrupts = kinds == {"repeats"} and activities == {"awaits messages"}
+            if kinds and not (only_interrupts and len(_use({owner: families.get(owner, ())})[0]) == 1):
+                activities.add("works")
 
 
 @dataclass(frozen=True)
@@ -83,52 +94,58 @@ class _Change:
     def judge(self, families: Mapping[int, Sequence[int]]) -> Progress:
         progress = Progress()
         for owner, pids in families.items():
-            (progress.ranks if owner in self.now.waited_s else progress.scripts).add(self._activity(owner, pids))
+            if (activity := self._activity(owner, pids)) == "works" and self._cannot_send(owner, pids):
+                progress.scripts.add("works")  # like a script, its other threads can free only a blocked rank
+                activity = "awaits messages"
+            (progress.ranks if owner in self.now.waited_s else progress.scripts).add(activity)
         return progress
+
+    def _cannot_send(self, owner: int, pids: Sequence[int]) -> bool:
+        """Whether it sleeps in an MPI call that keeps its other threads out of MPI, and those mostly sleep too."""
+        if self.now.lone_sleeps.get(owner) == self.last.lone_sleeps.get(owner) or not (cpu_s := self._cpu_s(pids)):
+            return False
+        wall_s, waited_s = self.now.at_s - self.last.at_s, self.now.waited_s[owner] - self.last.waited_s[owner]
+        is_one_process = len({pid for pid, thread in cpu_s if not is_idle(pid, thread)}) == 1
+        return (
+            is_one_process
+            and max(wall_s - waited_s, sum(cpu_s.values())) <= _MOST_UNCOUNTED_OF_WALL * wall_s
+            and all(pid == thread for pid, thread in self._busy(cpu_s))
+        )
+
+    def _busy(self, cpu_s: Mapping[tuple[int, int], float]) -> dict[tuple[int, int], float]:
+        least_s = _MOST_IDLE_CPU * (self.now.at_s - self.last.at_s) + _TICK_S
+        return {key: used_s for key, used_s in cpu_s.items() if used_s > least_s}
 
     def _activity(self, owner: int, pids: Sequence[int]) -> Activity:
         """Of a rank or a script, with all that it has started. It awaits messages only if other threads are idle."""
         wall_s = self.now.at_s - self.last.at_s
         if (cpu_s := self._cpu_s(pids)) is None:
             return "works"
-        busy = {key: used_s for key, used_s in cpu_s.items() if used_s > _MOST_IDLE_CPU * wall_s + _TICK_S}
+        busy = self._busy(cpu_s)
         waited_s = self.now.waited_s.get(owner, 0.0) - self.last.waited_s.get(owner, 0.0)
-        only_polls = len(busy) <= 1 and all(pid == thread for pid, thread in busy)
-        if only_polls and waited_s >= max(_LEAST_WAITING_OF_WALL * wall_s, _LEAST_WAITING_OF_CPU * sum(busy.values())):
-            active = [each for each in cpu_s if each in busy or not _is_idle(*each)]
-            return "awaits messages" if len(active) <= 1 else "works"
-        return "blocked" if not busy and all(_waits_without_limit(*each) for each in cpu_s) else "works"
+        active = {each for each in cpu_s if each in busy or not is_idle(*each)}
+        least_s = max(_LEAST_WAITING_OF_WALL * wall_s, _LEAST_WAITING_OF_CPU * sum(busy.values()))
+        if len(active) > 1:  # each thread that has run may have added up to `wall_s` to the time waited
+            active |= {each for each in cpu_s if self.now.switches[each] != self.last.switches[each]}
+            least_s = (len(active) - _MOST_UNCOUNTED_OF_WALL) * wall_s
+        if waited_s >= least_s:
+            if len(active) <= 1 and all(pid == thread for pid, thread in busy):
+                return "awaits messages"
+            # The thread that polls may only serve the main one, which a script can still free.
+            mains = [(pid, thread) for pid, thread in cpu_s.keys() - active if pid == thread]
+            return "blocked" if all(waits_without_limit(*each) for each in mains) else "works"
+        return "blocked" if not busy and all(waits_without_limit(*each) for each in cpu_s) else "works"
 
 
-def _cpu_s(families: Mapping[int, Sequence[int]]) -> dict[tuple[int, int], float]:
-    used_s = {}
+def _use(families: Mapping[int, Sequence[int]]) -> tuple[dict[tuple[int, int], float], dict[tuple[int, int], int]]:
+    used_s, switches = {}, {}
     for pid in (pid for pids in families.values() for pid in pids):
         with contextlib.suppress(OSError):
             for thread in map(int, os.listdir(f"/proc/{pid}/task")):
                 head, _, rest = procfs.read(pid, f"task/{thread}/stat").rpartition(b") ")
                 state, *fields = rest.split()
                 if state not in b"ZX" and head.partition(b"(")[2] != _STANDBY_THREAD:
+                    status = procfs.table(pid, f"task/{thread}/status")
+                    switches[pid, thread] = sum(int(status.get(name, 0)) for name in _SWITCHES)
                     used_s[pid, thread] = (int(fields[10]) + int(fields[11])) * _TICK_S
-    return used_s
-
-
-def _is_idle(pid: int, thread: int) -> bool:
-    """MPI libraries have threads that wait for events for as long as the process lives."""
-    with contextlib.suppress(OSError):
-        if procfs.read(pid, f"task/{thread}/syscall").partition(b" ")[0] in _EVENT_WAITS:
-            return True
-    return _waits_without_limit(pid, thread)
-
-
-def _waits_without_limit(pid: int, thread: int) -> bool:
-    """Whether only another of the job's threads or processes can wake it."""
-    with contextlib.suppress(OSError, ValueError):  # it runs, or the node does not let the proxy look
-        number, *arguments = (int(word, 0) for word in procfs.read(pid, f"task/{thread}/syscall").split())
-        if number == _READ:
-            return stat.S_ISFIFO(os.stat(f"/proc/{pid}/fd/{arguments[0] & 0xFFFF_FFFF}").st_mode)
-        if number == _FUTEX:
-            return not arguments[3] and bool(arguments[1] & _PRIVATE_FUTEX or arguments[1] == _JOIN)
-        if number == _PAUSE:  # a process that handles alarms may have set one
-            return not int(procfs.table(pid, "status")[b"SigCgt"], 16) & 1 << (signal.SIGALRM - 1)
-        return number in (_WAIT4, _SIGSUSPEND, _WAITID)
-    return False
+    return used_s, switches

@@ -36,6 +36,7 @@ class Call(IntEnum):
     MREMAP = 25
     MINCORE = 27
     MADVISE = 28
+    GETITIMER = 36
     GETPID = 39
     BIND = 49
     LISTEN = 50

@@ -1,4 +1,4 @@
-"""Reads the stacks of all of a node's processes. They stand still only meanwhile, and a cut always comes first."""
+"""Reads the stacks or timers of a node's processes. They stand still only meanwhile, and a cut always comes first."""
 
 import asyncio
 import contextlib
@@ -10,6 +10,7 @@ from towline.pilot.contracts import NodeContext, Ranks
 from towline.pilot.image.parking import park_those_that_can
 from towline.pilot.process import layout, procfs
 from towline.pilot.process.remote_process import RemoteProcess
+from towline.pilot.stacks.alarms import Alarm, alarms_of
 from towline.pilot.stacks.unwinding import unwind
 from towline.pilot.stacks.work import Unwound
 from towline.protocol.base import Refusal
@@ -28,6 +29,7 @@ class StackReader:
     def __init__(self, context: NodeContext, processes: Ranks) -> None:
         self._context, self._processes = context, processes
         self._reading: asyncio.Task[dict[int, list[Stack]]] | None = None
+        self._asking: asyncio.Task[dict[int, set[Alarm]]] | None = None
         self._cuts = 0  # that are parking the processes
 
     async def read(self) -> dict[int, list[Stack]]:
@@ -36,7 +38,7 @@ class StackReader:
             raise Refusal("its processes were started by an earlier release, and cannot show their stacks", NO_STACKS)
         give_up_s = now_s() + _CUT_WAIT_S
         while now_s() < give_up_s:
-            if self._cuts or not self._processes.can_run:
+            if self._is_taken():
                 await asyncio.sleep(_POLL_S)
                 continue
             if not self._reading or self._reading.done():
@@ -45,6 +47,17 @@ class StackReader:
             if not reading.cancelled():
                 return reading.result()
         raise Refusal("its ranks stand still for a checkpoint, a move or a lease. Try again soon", NO_STACKS)
+
+    async def alarms(self) -> dict[int, set[Alarm]] | None:
+        """By the id of the rank or script. None if something else needs the processes parked."""
+        if self._is_taken() or (self._reading and not self._reading.done()):
+            return None
+        asking = self._asking = asyncio.create_task(self._ask())
+        await asyncio.wait([asking])
+        return None if asking.cancelled() else asking.result()
+
+    def _is_taken(self) -> bool:
+        return bool(self._cuts or not self._processes.can_run or (self._asking and not self._asking.done()))
 
     @contextlib.asynccontextmanager
     async def kept_away(self) -> AsyncIterator[None]:
@@ -56,7 +69,18 @@ class StackReader:
             self._cuts -= 1
 
     async def stop(self) -> None:
-        await cancel_all([self._reading] if self._reading else [])
+        await cancel_all([task for task in (self._reading, self._asking) if task])
+
+    async def _ask(self) -> dict[int, set[Alarm]]:
+        families = self._processes.families()
+        members = {pid for pids in families.values() for pid in pids}
+        can_answer = self._context.launch.level >= Since.STACKS
+        parked = await park_those_that_can(self._context.run_dir, members if can_answer else (), _PARK_S)
+        try:
+            found = await asyncio.to_thread(lambda: {pid: alarms_of(pid, parked.remotes.get(pid)) for pid in members})
+        finally:
+            parked.release()
+        return {owner: {kind for pid in pids for kind in found[pid]} for owner, pids in families.items()}
 
     async def _read(self) -> dict[int, list[Stack]]:
         families = self._processes.families()

@@ -58,6 +58,7 @@ def _has_ended(line: socket.socket) -> bool:
 def main(name: str, directory: str) -> int:
     provider, world, lines = provider_named(name), uuid.uuid4(), socket.socketpair(type=socket.SOCK_SEQPACKET)
     signal.signal(signal.SIGINT, signal.SIG_DFL)
+    os.environ.update(provider.for_check)
     copy_idle_libraries(provider, Path(directory))
     side = int(bool(child := os.fork()))
     lines[1 - side].close()

@@ -1,6 +1,6 @@
 """What each libfabric provider demands, by its manual and sources, and the command that starts a rank's port on it.
 
-A port may start no thread and take no signal, and it registers its memory once. The settings below see to that.
+A port may start no thread and take no signal, and it asks only once to register memory. The settings below see to that.
 """
 
 import os
@@ -35,6 +35,7 @@ class Provider:
     most_links: int = MAX_LINKS
     defaults: Mapping[str, str] = field(default_factory=dict)  # the site's own variables come before these...
     demands: Mapping[str, str] = field(default_factory=dict)  # ...and these before the site's
+    for_check: Mapping[str, str] = field(default_factory=dict)  # whose two ports are on one node
 
     @property
     def spans_pilots(self) -> bool:
@@ -50,7 +51,10 @@ KNOWN = (
         fabric="efa",  # efa-direct stops at 8 KB, and drops what finds no receive
         demands={"FI_EFA_FORK_SAFE": "1", "FI_EFA_USE_HUGE_PAGE": "0", "FI_EFA_ENABLE_SHM_TRANSFER": "0"},
     ),
-    Provider("opx", "class/infiniband/hfi1*"),
+    # It opens no domain without a cache and a monitor. This monitor has no thread, and hooks only the port's own libc.
+    Provider(
+        "opx", "class/infiniband/hfi1*", demands={"FI_MR_CACHE_MONITOR": "memhooks", "FI_MR_CACHE_MAX_COUNT": "1024"}
+    ),
     # It keeps 2,048 buffers, which would take 35 MB at their usual size. One of these holds a packet of InfiniBand's.
     Provider("verbs;ofi_rxm", "class/infiniband/*", defaults=_RXM | {"FI_OFI_RXM_BUFFER_SIZE": "4096"}),
     Provider(
@@ -60,6 +64,7 @@ KNOWN = (
         defaults={"FI_PSM3_CONN_TIMEOUT": "15", "FI_PSM3_TIMEOUT": "1"},
         demands={"PSM3_RCVTHREAD": "0", "PSM3_DEVICES": "self,nic", "PSM3_NO_CPUAFFINITY": "1"}
         | {"FI_PSM3_NAME_SERVER": "0", "FI_PSM3_DISCONNECT": "0"},
+        for_check={"PSM3_NIC_LOOPBACK": "1"},  # or it aborts on meeting a peer behind the same adapter
     ),
     # Two copies that overlap are twice as fast as one by the kernel.
     Provider("shm", packet_bytes=64 << 10, slots=32, defaults={"FI_SHM_DISABLE_CMA": "1"}),
@@ -88,7 +93,7 @@ def port_command(
     env |= {name: value for name, value in os.environ.items() if name.startswith(_SITES_VARIABLES)}
     env |= {**_FOR_ALL, **provider.demands, "LD_LIBRARY_PATH": ":".join(search)}
     env |= {"FI_PROVIDER": provider.name.replace(";", ","), "FI_PSM3_UUID": str(world), "FI_OPX_UUID": world.hex}
-    env |= {"MPI_LOCALRANKID": str(index), "MPI_LOCALNRANKS": str(count)}  # psm3 and opx share out a card by these
+    env |= {"MPI_LOCALRANKID": str(index), "MPI_LOCALNRANKS": str(count)}  # psm3 shares out a card by these
     sizes = provider.packet_bytes, provider.slots, provider.most_links
     arguments = [_LOADER, NATIVE_DIR / "towline-port", provider.name, provider.fabric, *sizes]
     words = [memory_dir, *arguments, "", *(f"{name}={value}" for name, value in env.items()), ""]

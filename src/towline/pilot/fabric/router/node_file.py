@@ -40,6 +40,7 @@ _OWN_CORES, _SPIN_NS, _ROUTER_SLEEPS = _words(native.Node, "own_cores spin_ns ro
 _SPAWNED_CHANGED, _MAILBOX_OF = _words(native.Node, "spawned_changes mailbox_of")
 _SLEEPS, _NOTICES, _ROUTER_WANTS_ROOM, _PHASE = _words(native.Mailbox, "sleeps notices router_wants_room phase")
 _EXCHANGES, _WAITED_NS, _PLANE, _FIRST_RING, _PEERS = _words(native.Mailbox, "exchanges waited_ns plane rings peers")
+_LONE_SLEEPS, _NAPPED_NS = _words(native.Mailbox, "lone_sleeps napped_ns")
 _HIGHEST_CALLS = range(*_words(native.Mailbox, "highest_calls rings"))
 _RING_WORDS, [_CONSUMED] = ctypes.sizeof(native.Ring) // 8, _words(native.Ring, "consumed")
 
@@ -163,6 +164,14 @@ class Mailbox:
     @property
     def waited_s(self) -> float:
         return self._words[_WAITED_NS] / 1e9
+
+    @property
+    def napped_s(self) -> float:
+        return self._words[_NAPPED_NS] / 1e9
+
+    @property
+    def lone_sleeps(self) -> int:
+        return self._words[_LONE_SLEEPS]
 
     @property
     def highest_calls(self) -> list[int]:

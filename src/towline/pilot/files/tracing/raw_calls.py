@@ -21,7 +21,8 @@ from towline.pilot.process import procfs
 from towline.protocol.levels import Since
 
 _USE_FILES = {*filters.PATH_CALLS, filters.Call.MMAP}
-_WATCHED = {*_USE_FILES, *filters.ASKS_FOR_ACCOUNT}
+_SET_MASK = 14  # rt_sigprocmask. It may block the signal that a provider's calls need: see native/image/half.c
+_WATCHED = {*_USE_FILES, *filters.ASKS_FOR_ACCOUNT, _SET_MASK}
 _LISTS_LIBRARIES = "ldconfig"  # glibc's own static tool, which Python runs to find a library. It needs no id or signal
 
 
@@ -32,10 +33,12 @@ class RawCalls:
         self.watches_account = self._lacks_listener = False
         self._admitted: dict[filters.CallSite, bytes] = {}
         self._files: set[tuple[int, int, int]] = set()  # those that have been admitted, by device, inode and change
+        if launch.spec.allows_raw_calls:  # its code is not read
+            context.page.note_unseen_masks()
 
     @property
     def admitted(self) -> list[tuple[int, int, bytes]]:
-        """The number, the offset in its page and the binary of each call on files or accounts in that code."""
+        """The number, the offset in its page and the binary of each call on files, accounts or masks in that code."""
         return [(*site, shown) for site, shown in self._admitted.items()]
 
     async def admit(self, real: str, shown: str) -> None:
@@ -61,6 +64,10 @@ class RawCalls:
     def readmit(self, calls: Iterable[tuple[int, int, bytes]]) -> None:
         """Takes what `admitted` gave, at a checkpoint that is about to be restored."""
         for number, offset, shown in calls:
+            if number == _SET_MASK:
+                self._context.page.note_unseen_masks()
+                self._admitted[number, offset] = shown
+                continue
             what = f"{readable(shown)} uses a file by a system call of its own, which cannot be followed"
             if number in _USE_FILES and not filters.can_notify():
                 self._leave_site(f"{what} on a kernel before Linux 5.8")
