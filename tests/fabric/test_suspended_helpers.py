@@ -26,8 +26,8 @@ SCRIPT = """if 1:
 async def test_neither_a_child_nor_an_orphan_is_taken_for_a_suspended_rank(tmp_path, wrapper):
     async with Mesh(tmp_path, spec_of(1, *wrapper, sys.executable, "-c", SCRIPT), [("a", [0])]) as mesh:
         await until(lambda: "is the rank" in mesh.printed(0))
-        family = mesh.rank_processes[0].families()[0]
-        assert len(family) == 3 + bool(wrapper)
+        family = mesh.rank_processes[0].families()[0][bool(wrapper) :]
+        assert len(family) == 3
         for pid in family:
             os.kill(pid, signal.SIGSTOP)
         await until(lambda: all(procfs.stat(pid).state == b"T" for pid in family))

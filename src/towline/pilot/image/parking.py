@@ -177,9 +177,8 @@ def _give_up_on(running: list[int], parked: Parked, waited_s: float) -> None:
                 text = f"{procfs.name(pid)} did not stop for a checkpoint within {_LIMIT_S:.0f} s: {why}"
                 raise StandsStill(text, pid, _where_threads_stand(pid))
             if waited_s > _LIMIT_S and status[b"State"].strip().startswith(b"T"):
-                raise CannotCut(
-                    f"a signal keeps {procfs.name(pid)}, which is no rank, suspended. Let it wait on a pipe instead"
-                )
+                text = f"a signal keeps {procfs.name(pid)}, which is no rank, suspended. Let it wait on a pipe instead"
+                raise DidNotStop(text, pid, _where_threads_stand(pid))
             if waited_s > _LIMIT_S:
                 text = (
                     f"{procfs.name(pid)} did not stop within {_LIMIT_S:.0f} s: it waits for a file"
