@@ -11,4 +11,8 @@ again from the start. In a run that was left alone it then failed with "it went 
 and a remedy. So such a job still does not run. Letting the helper go on just to park it was rejected: its parent would see that in
 `waitpid`, and an image cannot say that a process is stopped.
 
+**Left as it is.** Once the job's trial is over, a helper that stays stopped is treated as any process that neither parks nor works, so the
+job restarts in the end. Towline's own `libmpich.so.12` is preloaded into wrappers too, so a stopped process with no older rank beside it
+still passes for one.
+
 **Test.** `tests/fabric/test_suspended_helpers.py`.
