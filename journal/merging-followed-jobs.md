@@ -19,6 +19,12 @@ says which jobs the user's directory has had. `store/tree_history.py` keeps this
 **A wrong guess.** Where forgotten appends were partly had, a file that was a prefix of the other's was taken to hold just those. Seed 48 of
 the random graphs lost a row, since another job had appended an equal line. A prefix now counts only if no other job has written there.
 
+**More random graphs.** On a real deployment, seeds from 1000 on went through every route of `tests/end_to_end/test_job_graphs.py`. Over 800
+runs ended, and none differed from a plain directory. The graphs of nine jobs in `tests/store/test_following.py` did: seeds 1597, 3560 and 4085
+each lost a row. The rule that leaves out rows which the user has copied had taken a fetched row, or its time, for such a copy. It now applies
+only if the fetched writes are the first in the giver's order, and only to lines that follow each other. Seeds 1000 to 10,999 then all agreed.
+The real runs came before that change, and before the rules for a branch's parent and for two side jobs.
+
 **Stored jobs.** Inputs that `1d6c495b` gathered have no history. What differs from the chain's first inputs is credited to the leg's
 submitter as whole writes, and given files to the one job that was followed, or else to the job itself. Such a chain is walked once.
 

@@ -1,17 +1,14 @@
 # The user edits an input in a subfolder of a fetched result, and a job silently completes on the old version
 
-**Open.** `tests/known_issues/cases/edit-of-fetched-file-passes-unseen/` shows it.
+Found by a model that tried to break the fixes.
 
-Kind: wrong answer
-Rank: 2
-Area: Chains
-Promise: `docs/workflows.md`, "It read an input after you or an unordered job had changed or removed that"
-Trigger: A fetch to `results` has written `run/namelist`. The user submits from `results/run`, and edits that file before the job reads it.
-Expected: `FAILED`, with the path.
-Got: `COMPLETED`, with the old namelist.
-Cause: `_UsersFiles.has` in `client/late_inputs.py` finds the file in the record of a folder above, but looks for its time only in the record of the job's own directory.
-Repeats: 2 of 2
-Control: Passes in a copy of the folder.
-Avoid: Give each job its own namelist.
-Made by: no fix
-Found by: a model that tried to break the fixes
+**How it showed.** A job was submitted from a folder below fetched results. The user then edited its namelist. The job read the old one, and
+completed.
+
+**Cause.** Any record above could claim a file as fetched, but only the directory's own was asked whether it had changed.
+
+**Fix.** All of them are asked.
+
+**Test.** `tests/end_to_end/test_no_rivals.py`: `test_a_swapped_folder_and_an_edit_of_a_fetched_file_are_the_users_changes`.
+
+**For users.** A job of the stand-ins read each input as it was at the submission, even if you had edited it since.

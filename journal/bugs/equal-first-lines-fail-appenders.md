@@ -15,3 +15,6 @@ Control: Passes if the first lines differ.
 Avoid: Make the log before you submit.
 Made by: 3a4d901b
 Found by: a model that tried to break the fixes
+
+The records of `[ -f log ] || touch log; echo ---- >>log` and of `[ -f log ] || echo head >>log` are the same: a vain look, and an equal first
+line. Letting the first pass would double the second's head in silence, so the rule stays until the two can be told apart.

@@ -1,17 +1,12 @@
 # A plain `afterok` chain of the stand-ins reads `FAILED` for a stale file, if two of its jobs end between two polls
 
-**Open.** `tests/known_issues/cases/polled-chain-fails-on-its-own-file/` shows it.
+Found by a model that tried to break the fixes. It came with [the verdict on stale versions](../stale-versions.md).
 
-Kind: failure
-Rank: 2
-Area: Chains
-Promise: W1, W5
-Trigger: Jobs hand on a file with `afterok`, or as an array with `%1`. A poll brings the first one's version back, and the next two end before another poll. If they replace the file instead of appending, that version must come back between the second's write and the third's read.
-Expected: All complete, since nobody else changed anything.
-Got: The third reads the right content, but is `FAILED`: "it read table as it was at its submission". All later jobs with `afterok` fail with it.
-Cause: `_UsersFiles.has` in `client/late_inputs.py` takes the file for the user's. `FetchedPaths` reads only live records, and a poll retires its record to `written_by_runs`. `_users_change` then compares the first job's version with the second's.
-Repeats: 3 of 3
-Control: Passes without the first poll.
-Avoid: Poll only once the chain has ended, or go by `towline status`.
-Made by: 3a4d901b
-Found by: a model that tried to break the fixes
+**How it showed.** A poll brought leg 1's table back, and legs 2 and 3 ended before the next. Leg 3 read the right content, but read
+`FAILED`.
+
+**Cause.** A poll retires its record, so leg 1's file passed for the user's edit.
+
+**Fix.** A file that is as a poll left it, for a job whose changes the reader has had, is not the user's.
+
+**Test.** `tests/end_to_end/test_no_rivals.py`: `test_a_file_that_a_chain_hands_on_is_not_stale`.

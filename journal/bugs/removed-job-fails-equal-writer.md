@@ -1,17 +1,11 @@
 # Two jobs make an equal file, and the second reads `FAILED` if the first has been removed
 
-**Open.** `tests/known_issues/cases/removed-job-fails-equal-writer/` shows it.
+Found by a model that tried to break the fixes. It came with [the verdict on stale versions](../stale-versions.md).
 
-Kind: failure
-Rank: 2
-Area: Chains
-Promise: W1; `docs/workflows.md`, "and did not then make an equal one"
-Trigger: Each job runs `cp template grid`. The first completes and comes back, and the user removes it. The second ends later.
-Expected: Both complete.
-Got: "it looked for grid and did not find it, though job 3 had made it by then".
-Cause: `_Versions.are_equal` in `client/rivals.py` takes a version that has left the stores for different, though the directory holds it.
-Repeats: 3 of 3
-Control: Passes without the removal.
-Avoid: Remove a job only once all that ran beside it read as ended.
-Made by: 3a4d901b
-Found by: a model that tried to break the fixes
+**How it showed.** Two jobs ran `cp template grid`. The first came back and was removed, and the second read `FAILED`.
+
+**Cause.** A version that had left the stores equalled no other.
+
+**Fix.** If the directory holds that version, it is compared there.
+
+**Test.** `tests/client/test_rivals.py`: `test_a_removed_jobs_version_is_compared_where_it_has_come_back`.

@@ -1,17 +1,14 @@
 # The user touches or adds to a table that began empty, and a follower silently lacks the earlier job's rows
 
-**Open.** `tests/known_issues/cases/touched-table-hides-rows-from-follower/` shows it.
+Found by a model that tried to break the fixes.
 
-Kind: wrong answer
-Rank: 2
-Area: Chains
-Promise: W5, W8; `docs/batch-scripts.md`, "If you only added to the file ... it gets those of the job's lines that it lacks"
-Trigger: `touch table` comes before each `sbatch`. The first job has appended a row, and is not back. `echo note >>table` does the same.
-Expected: The follower reads both rows, or fails and names the file.
-Got: It reads only its own row, and completes. The directory then gets both rows, so nothing shows that its result lacks one.
-Cause: `_due_after_user` in `store/tree_follow.py` takes `held_bytes == 0` for a file that was begun afresh, also if it was empty at the submission and still is.
-Repeats: 3 of 3
-Control: Passes without the second `touch`.
-Avoid: Give the table a first line before the first submission, or poll before you touch it.
-Made by: no fix
-Found by: a model that tried to break the fixes
+**How it showed.** `touch table` came before each `sbatch`. The follower read only its own row.
+
+**Cause.** A newer file with nothing in common with the job's counted as begun afresh, though it had been empty.
+
+**Fix.** An empty file gets the job's lines. If the user has written into it, nothing shows whether that was an append, so the follower
+fails and says to fetch first.
+
+**Test.** `tests/store/test_following.py`: `test_a_table_that_began_empty_loses_no_row_in_silence`.
+
+**For users.** If you touched or added to a table before an earlier job's rows were back, that job's follower may have run without them.

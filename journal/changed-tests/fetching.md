@@ -16,3 +16,5 @@ These keep their assertions:
 
 - Six tests in `client/test_fetching.py` and `test_fetching_again.py` let one job's file replace another's in order to test something else, such as modes or a broken download. Their second job now follows the first (`Tree.had`).
 - `cli/test_run.py`: `test_run_needs_no_coordinator_once_the_files_are_back` hooks the function under its new name.
+
+`client/test_fetching.py`: `test_one_random_directory_after_another_is_fetched_into_the_same_place` also runs with unrelated jobs, and then asserts that no earlier content is lost.

@@ -290,3 +290,19 @@ def test_a_branch_does_not_replace_a_parent_that_is_followed_too(queue):
     parent = queue.submit(("append", TABLE, "control"))
     branch = queue.submit(("append", TABLE, "perturbed"), earlier_tries=[1], parents=[1])
     assert queue.submit(after=[parent, branch]).read(TABLE) == ["first", "control", "perturbed"]
+
+
+@pytest.mark.parametrize("text", [b"", b"note\n"])
+def test_a_table_that_began_empty_loses_no_row_in_silence(queue, text):
+    def write(data):
+        queue.directory.rewrite(TABLE, "")
+        queue.directory[TABLE].data = data
+
+    write(b"")
+    one = queue.submit(("append", TABLE, "row"))
+    write(text)
+    if text:
+        with pytest.raises(Refusal, match="only added to"):
+            queue.submit(after=[one])
+    else:
+        assert queue.submit(after=[one]).read(TABLE) == ["row"]

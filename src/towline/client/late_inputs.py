@@ -15,17 +15,18 @@ from pathlib import Path
 
 from towline.client.deliveries import may_be_delivered
 from towline.client.fetching.contents import Contents
-from towline.client.fetching.record import FetchedPaths, load_record
+from towline.client.fetching.record import FetchedPaths, is_as, load_record, written_by_runs
 from towline.client.job_uses import JobUses
 from towline.client.rivals import Rivals
 from towline.client.session import Session
 from towline.host.tasks import for_each
+from towline.protocol.api import MAX_JOBS_PER_REQUEST, GetJobs
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.jobs import ENDED, JobStatus
 from towline.store.api import StoreError
 from towline.store.looks import SHAPE, shapes_of
 from towline.store.times import mtime_of
-from towline.store.tree import SOUGHT_NAME_BYTES, WAS_PUT, File, parents_of
+from towline.store.tree import SOUGHT_NAME_BYTES, WAS_PUT, File, is_within, parents_of
 from towline.store.tree_namespace import shown
 
 _MOST_DIRECTORIES = 10_000
@@ -52,14 +53,21 @@ def directories_below(top: str, most: int) -> Iterator[tuple[str, list[str]]]:
 class _UsersFiles:
     def __init__(self, top: str) -> None:
         self._fetched = FetchedPaths(top)
-        self._record = functools.cache(lambda: load_record(os.path.realpath(os.fsencode(top))))
+        self._top, self._record = os.path.realpath(os.fsencode(top)), functools.cache(load_record)
+        self._retired = functools.cache(written_by_runs)
+
+    def is_from(self, path: bytes, status: os.stat_result, jobs: Collection[str]) -> bool:
+        """Whether it is as a poll or a `run` has left it for one of these jobs. Those retire their records."""
+        entries = filter(None, (self._retired(each).get(path) for each in (self._top, *parents_of(path))))
+        return any(each.mtime_ns == mtime_of(status) and each.job.partition(" ")[0] in jobs for each in entries)
 
     def has(self, path: bytes) -> bool:
         """Whether no fetch has made what lies there, or it has been changed since."""
         if os.fsdecode(path) not in self._fetched:
             return True
-        written, status = self._record().written.get(path), _status_of(path)
-        return bool(written and status and stat.S_ISREG(status.st_mode) and written.mtime_ns != mtime_of(status))
+        entries = (self._record(each).written.get(path) for each in (self._top, *parents_of(path)))
+        times_ns, status = {each.mtime_ns for each in entries if each}, _status_of(path)
+        return bool(times_ns and status and stat.S_ISREG(status.st_mode) and mtime_of(status) not in times_ns)
 
 
 def _status_of(path: bytes) -> os.stat_result | None:
@@ -96,7 +104,7 @@ async def missed_inputs(session: Session, jobs: Sequence[JobStatus], since: floa
         if (is_later_leg or has_news) and (uses := await _uses_of(session, job)):
             since_ns = int(1e9 * since) if since else uses.submitted_ns
             late = functools.partial(changed_since, job.input_path, min(since_ns, first_ns))
-            missed[job.id] = await asyncio.to_thread(_missed_by, uses, since_ns, late)
+            missed[job.id] = await _not_put(session, uses, await asyncio.to_thread(_missed_by, uses, since_ns, late))
 
     await for_each([job for job in jobs if job.state == "completed"], look, _JOBS_AT_ONCE)
     with contextlib.suppress(TimeoutError):
@@ -143,16 +151,42 @@ def _missed_by(uses: JobUses, since_ns: int, late: Callable[[], Collection[str]]
     ]
 
 
+def _last_changed_folder(path: bytes, top: bytes) -> os.stat_result | None:
+    """Of those on the way from the input directory to this one."""
+    folders = (_status_of(each) for each in (path, *parents_of(path)) if not is_within(top, each))
+    return max(filter(None, folders), key=lambda status: status.st_ctime_ns, default=None)
+
+
+async def _not_put(session: Session, uses: JobUses, missed: list[Path]) -> list[Path]:
+    """Leaves out the user's own copies of files that were put to an earlier job, which must have removed them."""
+    ids = [str(id) for id in uses.inputs.had[-MAX_JOBS_PER_REQUEST:]] if missed else []
+    for job in await session.leader.call(GetJobs(ids=ids, missing_ok=True), list[JobStatus]) if ids else ():
+        put_ns = 1e9 * max((each.sent_at for each in job.events if each.files), default=0.0)
+        older = [path for path in missed if (status := _status_of(bytes(path))) and status.st_ctime_ns <= put_ns]
+        if older and job.snapshot:
+            with contextlib.suppress(Refusal, StoreError):  # it has been removed, or its data is out of reach
+                was_put = (await JobUses.read(session, job)).was_put
+                missed = [path for path in missed if not (path in older and was_put(bytes(path)))]
+    return missed
+
+
 def _touched_before_read(uses: JobUses, since_ns: int) -> list[bytes]:
     """The inputs that may have been different here by the time that the job read them."""
     users, touched = _UsersFiles(uses.job.input_path), []
-    supplied = set(uses.inputs.supplied)
+    above = functools.cache(functools.partial(_last_changed_folder, top=uses.before.directory))
+    supplied, had = set(uses.inputs.supplied), set(map(str, uses.inputs.had))
     submitted = {path for at, path in enumerate(uses.before.entries) if at not in supplied}
     for path, at_ns in uses.reads.items():
         if path not in submitted and path not in uses.inputs.history:  # a filled template
             continue
         if status := _status_of(path):
-            is_candidate = users.has(path) and not may_be_delivered(os.fsdecode(path), uses.job.deliveries)
+            is_users = users.has(path) and not users.is_from(path, status, had)
+            is_candidate = is_users and not may_be_delivered(os.fsdecode(path), uses.job.deliveries)
+            sent = uses.before.entries[path] if path in submitted else None
+            if isinstance(sent, File) and status.st_ctime_ns < since_ns and (folder := above(os.path.dirname(path))):
+                # It may have come with a folder. Moving that sets only the folder's change time.
+                may_be_moved = folder.st_ctime_ns != folder.st_mtime_ns or not is_as(sent, sent.mtime_ns, status, path)
+                status = folder if may_be_moved else status
         else:  # only its folder tells by when it had gone
             status, is_candidate = next(filter(None, map(_status_of, parents_of(path))), None), path in submitted
         if is_candidate and status and max(since_ns, uses.replaced_ns(path)) <= status.st_ctime_ns <= at_ns:
@@ -162,14 +196,21 @@ def _touched_before_read(uses: JobUses, since_ns: int) -> list[bytes]:
 
 async def _users_change(session: Session, uses: JobUses, since_ns: int) -> str:
     late = functools.partial(_changed_since, uses.job.input_path, since_ns)
-    for missed in await asyncio.to_thread(_missed_by, uses, since_ns, late):
+    for missed in await _not_put(session, uses, await asyncio.to_thread(_missed_by, uses, since_ns, late)):
         return f"looked for {shown(bytes(missed))} {_MADE_LATE}"
     assert uses.job.inputs
     contents = Contents([session.store.reader(uses.job.inputs.sites)])
     for path in await asyncio.to_thread(_touched_before_read, uses, since_ns):
         read, status = uses.before.entries[path], _status_of(real := os.path.realpath(path))
-        assert isinstance(read, File)
-        if not (status and status.st_size == read.size_bytes and await contents.begins_with(real, read)):
+        # An earlier job may have changed what the user submitted, and has not changed since.
+        history = uses.inputs.history.get(path)
+        base = history and history.base
+        is_as_sent = status and isinstance(base, File) and is_as(base, base.mtime_ns, status, real)
+        for version in (read, base) if is_as_sent or (history and history.writes[0].is_append) else (read,):
+            has_size = status and isinstance(version, File) and status.st_size == version.size_bytes
+            if has_size and isinstance(version, File) and await contents.begins_with(real, version):
+                break
+        else:
             return f"read {shown(path)} {_CHANGED_LATE}"
     return ""
 

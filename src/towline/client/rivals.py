@@ -12,12 +12,15 @@ each poll of the stand-ins is a process of its own, and a member must not cost a
 import contextlib
 import itertools
 import math
+import os
 import sqlite3
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 
 import msgspec
 
+from towline.client.fetching.contents import Contents
+from towline.client.fetching.record import is_as
 from towline.client.job_uses import JobUses
 from towline.client.session import Session
 from towline.protocol.base import JobId
@@ -116,6 +119,8 @@ class Rivals:
             if job.state == "completed" and at_ns != WAS_PUT and key not in own_shapes
         ]
         sites, had = list({*job.inputs.sites, *job.snapshot.sites}), set(uses.inputs.had)
+        tries = uses.inputs.lineage.tries.values() if uses.inputs.lineage else ()
+        had.update(map(int, job.rerun_of), *tries)  # it is meant to do without their changes
         facts = _Job(id, job.submitted_at, job.ended_at, since_at, uses.submitted_ns / 1e9, had, sites, finding)
         with self._database as database:
             database.execute("BEGIN IMMEDIATE")
@@ -131,6 +136,13 @@ class Rivals:
             other = self._job(id)
             if id == job.id or (other and job.id in other.had and (other.ended_at or 0) < (job.ended_at or 0)):
                 self._forget("job = ?", id)
+
+    def note_fetched(self, id: JobId, others: Iterable[int]) -> None:
+        """Their files had come to the job's directory before its submission, though no poll had brought them."""
+        with self._database as database:
+            if (job := self._job(int(id))) and not job.had.issuperset(others := set(others)):
+                job.had.update(others)
+                database.execute("UPDATE jobs SET facts = ? WHERE job = ?", (msgspec.msgpack.encode(job), job.id))
 
     def not_back(self) -> list[JobId]:
         return [str(id) for (id,) in self._rows("SELECT job FROM jobs WHERE back_at = ?", math.inf)]
@@ -182,7 +194,8 @@ class Rivals:
                     # The user's newer file has replaced it, or it came back just as the job was being submitted.
                     may_hold = not change.is_append or writer.back_at < job.submitted_at
                     is_held = found and found.mtime_ns >= at_ns and may_hold
-                    if not is_held and await _Versions(session, job, writer).differ(found, change, self._own(job, key)):
+                    versions = _Versions(session, change.path, job, writer)
+                    if not is_held and await versions.differ(found, change, self._own(job, key)):
                         return _describe(found, change, writer.id)
                 if not change.is_append and key == change.path:
                     break
@@ -200,7 +213,7 @@ class Rivals:
             other = self._job(other_id) if both_read or own.path not in equal else None
             if not other or job.has_had(other) or other.has_had(job) or look_of(own.old) == look_of(theirs.new):
                 continue
-            are_equal, path = _Versions(session, job, other).are_equal, shown(own.path)
+            are_equal, path = _Versions(session, own.path, job, other).are_equal, shown(own.path)
             if await are_equal(own.old, own.new) or await are_equal(theirs.old, theirs.new):
                 continue
             if not await are_equal(own.new, theirs.new):
@@ -212,16 +225,21 @@ class Rivals:
 
 
 class _Versions:
-    """Compares two jobs' versions of a file. One that has been removed from the stores equals no other."""
+    """Compares two jobs' versions of a file. One that is neither in the stores nor at its path equals no other."""
 
-    def __init__(self, session: Session, *jobs: _Job) -> None:
-        self._content = StoredContent([session.store.reader(sorted({site for job in jobs for site in job.sites}))])
+    def __init__(self, session: Session, path: bytes, *jobs: _Job) -> None:
+        reader = session.store.reader(sorted({site for job in jobs for site in job.sites}))
+        self._path, self._content, self._here = path, StoredContent([reader]), Contents([reader])
 
     async def are_equal(self, one: Named | None, other: Named | None) -> bool:
         if not (isinstance(one, File) and isinstance(other, File)):
             return look_of(one) == look_of(other)
         with _unless_lost():
             return await self._content.are_equal(one, other)
+        for back, stored in ((one, other), (other, one)):
+            with contextlib.suppress(OSError):
+                if one.size_bytes == other.size_bytes and is_as(back, back.mtime_ns, os.lstat(self._path), self._path):
+                    return await self._here.begins_with(self._path, stored)
         return False
 
     async def differ(self, found: Named | None, change: _Change, own: _Change | None) -> bool:

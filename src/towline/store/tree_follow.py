@@ -342,7 +342,9 @@ class Merge:
             if not held_bytes == write.start < end or not (yield from _have_same_bytes(users, there, write.start, end)):
                 break
             held_bytes = self._own.copied_bytes[path] = end
-        if held_bytes == 0 or (fetched and users.size_bytes < fetched[-1].end):
+        if held_bytes == 0 and users.size_bytes and not theirs.is_log:  # the file had no start to recognise
+            raise self._in_doubt(path, older[0], "whether yours was begun afresh after that, or only added to")
+        if fetched and users.size_bytes < fetched[-1].end:
             return rest
         cut = (replace(write, start=min(write.end, max(write.start, held_bytes))) for write in news)
         return [write for write in cut if write.start < write.end or write.mode >= 0]

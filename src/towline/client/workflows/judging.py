@@ -9,6 +9,7 @@ from towline.client.rivals import Rivals
 from towline.client.workflows.ledger import Entry, Ledger
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.jobs import ENDED, JobStatus
+from towline.protocol.steps import numbers_in
 
 Statuses = Callable[[Sequence[Entry]], dict[JobId, JobStatus]]
 
@@ -52,3 +53,5 @@ class Judge:
         if not rivals.has(job.id, job.submitted_at, job.ended_at):
             exempt = [entry.row[name] for name in ("Command", "StdOut", "StdErr")]
             self._client.record_uses(rivals, job, entry.copied_at, exempt)
+        if entry.fetched:
+            rivals.note_fetched(job.id, numbers_in(entry.fetched))

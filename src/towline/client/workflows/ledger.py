@@ -31,6 +31,7 @@ class Entry(Record, kw_only=True):
     made_at: float = 0.0  # its `JobStatus.submitted_at`, once seen. After a restore, another job may have its id
     follows: list[JobId] = []
     must_complete: list[JobId] = []  # those of them that it follows with `afterok`
+    fetched: list[tuple[int, int]] = []  # as in `spans_of`: unended entries whose files its directory had by `fetch`
     has_all_inputs: bool = False  # its tool submits a job only once they are there
     status_file: str = ""  # Cylc's, within `directory`
     state: str = "PENDING"  # as Slurm names it
@@ -82,6 +83,9 @@ class Ledger:
     def ids(self) -> list[JobId]:
         """Of all entries, in order."""
         return sorted(filter(str.isdecimal, {*os.listdir(self._open), *os.listdir(self._ended)}), key=int)
+
+    def unended_ids(self) -> list[JobId]:
+        return list(filter(str.isdecimal, os.listdir(self._open)))
 
     def save(self, entry: Entry) -> None:
         replace_file((self._ended if entry.has_ended else self._open) / entry.id, msgspec.msgpack.encode(entry))

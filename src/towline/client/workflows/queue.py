@@ -15,6 +15,7 @@ from towline.batch.reports import row_of
 from towline.client.client import Client
 from towline.client.fetching.following import Chain
 from towline.client.fetching.ledger import Ledgers
+from towline.client.fetching.receipts import deployment_of, ids_in, received_by
 from towline.client.workflows import tools
 from towline.client.workflows.adopting import adopt_submitted, ids_in_row
 from towline.client.workflows.judging import Judge
@@ -26,6 +27,7 @@ from towline.protocol.jobs import ENDED, JobStatus
 from towline.protocol.queue_ids import QueueId, parse_id
 from towline.protocol.queue_job import Ending
 from towline.protocol.software import KNOWN_CACHE
+from towline.protocol.steps import spans_of
 from towline.protocol.stops import NeededJobEnded
 from towline.store.tree_in import CHANGED
 
@@ -51,6 +53,7 @@ class Queue:
         with read_call(words, self._own_options, self._client.home.deployment) as call:
             for needs in filter(None, (member.needs for member in call.members)):
                 needs.is_settled = is_settled
+            fetched = {top: self._fetched_to(top) for top in {member.directory for member in call.members}}
             # A file that is half back would pass for the user's, and hide the version of the job that is followed.
             ids = self._send(call, holds_still=bool(call.members[0].needs))
         entries, now_at = [], time.time()
@@ -60,6 +63,7 @@ class Queue:
             spec.queue.array_id = "" if spec.member is None else ids[0]
             row = row_of(spec, id, getpass.getuser(), 0.0, now_at) | ids_in_row(spec.queue.array_id or id, spec.member)
             entry = Entry(id=id, row=row, directory=str(member.directory), submitted_at=now_at, follows=spec.needs)
+            entry.fetched = fetched[member.directory]
             entry.must_complete = [each for each, ending in spec.queue.follows.items() if ending == "ok"]
             entry.copied_at = copied_at
             entries.append(replace(entry, status_file=call.needs.status_file, has_all_inputs=call.needs.has_all_inputs))
@@ -74,6 +78,10 @@ class Queue:
             self._client.cancel(ids, by_id=True)
             raise
         return entries
+
+    def _fetched_to(self, directory: Path) -> list[tuple[int, int]]:
+        had = received_by(os.path.realpath(bytes(directory)), deployment_of(self._client.home), ())
+        return spans_of(sorted(ids_in(had.whole).intersection(map(int, self.ledger.unended_ids()))))
 
     def _identify(self, entries: Sequence[Entry]) -> None:
         """Records which jobs these are, since a restore may come before the first poll and give their ids to others."""

@@ -1,0 +1,43 @@
+"""Jobs that the record of rivals must let pass."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from tests.client.played import played
+from tests.client.test_marks import fetch, status_of
+from towline.client.job_uses import JobUses
+from towline.client.rivals import Rivals
+from towline.protocol.jobs import Stored
+from towline.store.api import StoreError
+from towline.store.tree_content import StoredContent
+from towline.store.tree_namespace import Namespace
+
+
+async def finding_on_last(*jobs, **fields):
+    session = SimpleNamespace(store=SimpleNamespace(reader=lambda _: jobs[-1].store))
+    stored = Stored(root="", sites=[])
+    with Rivals.open() as rivals:
+        for job in jobs:
+            status = status_of(job, inputs=stored, snapshot=stored, **(fields if job is jobs[-1] else {}))
+            output = job.versions[-1]
+            rivals.add(JobUses(status, job.inputs, output, Namespace(job.inputs), Namespace(output), set()), 0.0)
+            finding = await rivals.judge(session, status.id)
+    return finding
+
+
+@pytest.mark.parametrize("rerun_of", [[], ["1"]])
+async def test_a_first_try_is_no_rival_of_its_rerun(top, rerun_of):
+    jobs = [await played(top, "", f"seq {id} > count", name=id) for id in "12"]
+    assert bool(await finding_on_last(*jobs, rerun_of=rerun_of)) == (not rerun_of)
+
+
+@pytest.mark.parametrize("text", ["same", "else"])
+async def test_a_removed_jobs_version_is_compared_where_it_has_come_back(top, monkeypatch, text):
+    async def are_lost(*_):
+        raise StoreError("it was removed", "lost")
+
+    jobs = [await played(top, "", f"echo {each} > grid", name=id) for id, each in (("1", "same"), ("2", text))]
+    await fetch(jobs[0])
+    monkeypatch.setattr(StoredContent, "are_equal", are_lost)
+    assert bool(await finding_on_last(*jobs)) == (text == "else")

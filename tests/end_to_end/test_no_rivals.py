@@ -1,0 +1,43 @@
+"""What the user and the polls do beside a chain fails a job only if that has really used a stale version."""
+
+import pytest
+
+from tests.end_to_end.test_directives import me  # noqa: F401
+from tests.end_to_end.test_rivals import GATE, jobs  # noqa: F401
+from tests.end_to_end.test_stand_ins import sh  # noqa: F401
+from tests.support.command import shared_home  # noqa: F401
+
+# ruff: noqa: F811
+
+
+def after(jobs, earlier, script):
+    return jobs.sh(f"sbatch --parsable -d afterok:{earlier} --wrap '{script}; true'")
+
+
+@pytest.mark.parametrize("meanwhile", ["squeue", "chmod -R g+w .", "touch obs"])
+def test_a_file_that_a_chain_hands_on_is_not_stale(jobs, meanwhile):
+    first = jobs.submit("echo 1 >>obs")
+    third = after(jobs, second := after(jobs, first, f"{GATE}; echo 2 >>obs"), "cat obs")
+    jobs.await_end(first), jobs.sh(meanwhile), jobs.let_end(second)
+    assert jobs.outcome(jobs.await_end(third)) == ("COMPLETED", "")
+
+
+def test_a_follower_does_not_miss_the_users_copy_of_a_file_that_was_put_and_used_up(jobs):
+    second = after(jobs, first := jobs.submit(f"touch began; {GATE}"), "test -e go")
+    jobs.await_file(first, "began"), jobs.sh("touch go"), jobs.towline("put", first, "go")
+    assert jobs.outcome(jobs.await_end(second)) == ("COMPLETED", "")
+
+
+def test_rows_that_a_fetch_has_brought_are_not_stale(jobs):
+    for job in [jobs.submit(f"echo {row} >>obs") for row in "ab"]:
+        jobs.towline("fetch", jobs.await_end(job), ".")
+    assert jobs.outcome(jobs.await_end(jobs.submit("cat obs"))) == ("COMPLETED", "")
+
+
+@pytest.mark.parametrize("change", ["mv ../m1/data ../old; mv ../new ../m1/data", "echo newer >data/wind"])
+def test_a_swapped_folder_and_an_edit_of_a_fetched_file_are_the_users_changes(jobs, change):
+    jobs.towline("fetch", jobs.await_end(jobs.submit("mkdir m1/data; echo old >m1/data/wind")), ".")
+    jobs.sh("mkdir new; echo newer >new/wind")
+    reader = jobs.sh(f"cd m1; sbatch --parsable -o ../m1/log --wrap '{GATE}; cat data/wind'; {change}")
+    assert jobs.outcome(jobs.let_end(reader))[0] == "FAILED"
+    assert "/data/wind as it was at its submission" in jobs.sh("cat m1/log")
