@@ -13,6 +13,7 @@ and a remedy. So such a job still does not run. Letting the helper go on just to
 
 **Left as it is.** Once the job's trial is over, a helper that stays stopped is treated as any process that neither parks nor works, so the
 job restarts in the end. Towline's own `libmpich.so.12` is preloaded into wrappers too, so a stopped process with no older rank beside it
-still passes for one.
+still passes for one, even a `sleep` that a wrapper has suspended. Ignoring that mapping by its path was tried, and did not tell them apart. It
+was not pursued, since a wrapper that waits for a command which a fault has stopped needs the restart.
 
 **Test.** `tests/fabric/test_suspended_helpers.py`.
