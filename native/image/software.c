@@ -101,6 +101,34 @@ static long ask_and_execute(const char *path, const char *given, char *const *ar
     return is_whole(answer, bytes) ? execute_as(answer, bytes, argv, env) : -E2BIG;
 }
 
+/* The index of the value of `--library-path`, if the program is a loader that is given one. Otherwise 0. */
+static size_t loaders_search_path(const char *path, char *const *argv) {
+    const char *name = basename(path);
+    if (strncmp(name, "ld", 2) || !strstr(name, ".so") || !argv || !*argv) return 0;
+    size_t found = 0;
+    for (size_t at = 1; argv[at] && !strncmp(argv[at], "--", 2) && argv[at + 1]; at++) {
+        const char *option = argv[at] + 2;
+        if (!strcmp(option, "library-path")) found = at + 1;
+        at += strcmp(option, "list") && strcmp(option, "verify") && strcmp(option, "inhibit-cache"); /* its value */
+    }
+    return found;
+}
+
+/* That option takes the place of LD_LIBRARY_PATH, so it too is made to start with Towline's directories. */
+static long execute_with_search_path(const char *path, const char *given, char *const *argv, char *const *env) {
+    size_t at = loaders_search_path(path, argv), count = at;
+    const char *ours = at ? strstr(variable(env, "TOWLINE_PINNED=") ?: "", "LD_LIBRARY_PATH=") : 0;
+    if (!ours) return ask_and_execute(path, given, argv, env);
+    ours += strlen("LD_LIBRARY_PATH=");
+    while (argv[count]) count++;
+    size_t bytes = strcspn(ours, ";");
+    char *words[count + 1], joined[bytes + strlen(argv[at]) + 2];
+    memcpy(words, argv, sizeof words);
+    strcpy(stpcpy(mempcpy(joined, ours, bytes), *argv[at] ? ":" : ""), argv[at]);
+    words[at] = joined;
+    return ask_and_execute(path, given, words, env);
+}
+
 /* What the proxy has fetched is only on this node, so no cut may come before the new program has loaded it. */
 long shim_execute(const char *path, const char *given, char *const *argv, char *const *env) {
     env = PINNED(env);
@@ -111,7 +139,7 @@ long shim_execute(const char *path, const char *given, char *const *argv, char *
     if (!has_own_memory) shim_leave(); /* its parent waits for it in such a section */
     int is_untraced = starts_untraced_program();
     if (is_untraced) set_shield_for_go(SIG_DFL);
-    long error = ask_and_execute(path, given, argv, env);
+    long error = execute_with_search_path(path, given, argv, env);
     if (is_untraced) set_shield_for_go(SIG_IGN);
     if (has_own_memory) shim_leave();
     return error;

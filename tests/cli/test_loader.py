@@ -1,0 +1,25 @@
+"""Programs that a job starts through the dynamic loader."""
+
+import subprocess
+
+import pytest
+
+LOADER = "/lib64/ld-linux-x86-64.so.2"
+BUILD = """mkdir lib
+cc -shared -fPIC -xc - -o lib/libanswer.so <<'END'
+char large[1 << 25] = {[1 << 24] = 42};
+int answer(void) { return large[1 << 24]; }
+END
+cc -xc - -Llib -lanswer -o model <<'END'
+#include <stdio.h>
+int answer(void);
+int main(int count, char **words) { printf("%d %s", answer(), words[count - 1]); }
+END
+"""
+
+
+@pytest.mark.parametrize("options", ["--library-path lib", "--inhibit-cache --argv0 name --library-path $PWD/lib"])
+def test_the_loader_takes_a_library_path_of_the_jobs(towline, options):
+    subprocess.run(["sh", "-ec", BUILD], cwd=towline.cwd, check=True)
+    script = f"LD_LIBRARY_PATH= {LOADER} {options} ./model --library-path own"
+    assert towline("run", "-n", 1, "--env=LD_LIBRARY_PATH=lib", "--", "sh", "-c", script).stdout.strip() == "42 own"
