@@ -83,8 +83,8 @@ These tables give each row's outcome. A link leads to the bug's own file. An ope
 | B29 | Nothing deletes `.towline-delivery/earlier-jobs`. | A [stated limit](../docs/delivery.md#the-folder-towline-delivery). |
 | B30 | A fenced job can signal another user's processes, and test a guessed name. | A [stated limit](../docs/security.md#privacy-between-users). Not tried. |
 | B31 | etcd accepts a revoked credential that an earlier release issued. | A [stated limit](../docs/security.md#revoking-a-credential), which `revoke` reports. Not tried. |
-| B32 | A secret in a variable with an ordinary name is stored unencrypted. | A [stated limit](../docs/security.md#connections): only file permissions protect stored data. |
-| B33 | `add-site --daemons batch` stops the service. | Fixed: [add-site-with-queued-daemons-stops-service](bugs/add-site-with-queued-daemons-stops-service.md). |
+| B32 | A secret in a variable with an ordinary name is stored unencrypted. | A [stated limit](../docs/software.md#environment-and-limits). |
+| B33 | `add-site --daemons batch` stops the service. | While its job is queued, fixed: [add-site-with-queued-daemons-stops-service](bugs/add-site-with-queued-daemons-stops-service.md). It still does so for three minutes if the compute nodes have no way out. Open, with a test: [batch-site-without-a-route-stops-service](bugs/batch-site-without-a-route-stops-service.md). |
 | B34 | A fetch waits without a limit for a server whose reads hang. | Fixed: [hung-reads-at-one-store-hang-fetch](bugs/hung-reads-at-one-store-hang-fetch.md), [hung-reads-at-one-store-stop-jobs](bugs/hung-reads-at-one-store-stop-jobs.md), [hung-reads-at-one-store-block-submissions](bugs/hung-reads-at-one-store-block-submissions.md). |
 | B35 | A delivery waits while its one store server is down, though the site has another. | A [stated limit](../docs/delivery.md#when-dir-is-full-missing-or-out-of-reach). Not tried. |
 | B36 | An accumulate never reaches a target that spins with no MPI call, where `mpiexec` on one node delivers it. | Open, with a test: [mpich-accumulate-waits-for-spinning-target](bugs/mpich-accumulate-waits-for-spinning-target.md). |
@@ -97,9 +97,9 @@ These tables give each row's outcome. A link leads to the bug's own file. An ope
 | B43 | An index of version 1 cannot be migrated on a full disk. | Not tried. |
 | B44 | A rank's own SIGKILL passes for a node's fault. | Fixed: [ranks-own-sigkill-runs-job-three-times](bugs/ranks-own-sigkill-runs-job-three-times.md). |
 | B45 | A watchdog `(sleep 1h; kill $$) &`, or `ssh-agent`, fails a finished job after `--linger`. | No bug, and a [stated limit](../docs/jobs.md#background-processes). In a rank both fail the job and keep its files, where MPICH's `mpiexec` waits for them too. A batch script with the watchdog completes, unless `--linger` is given. |
-| B46 | A purge that goes by modification times takes a running job's old inputs from its node. | Not tried. |
+| B46 | A purge that goes by modification times takes a running job's old inputs from its node. | Open, with a test: [purge-by-age-takes-running-jobs-input](bugs/purge-by-age-takes-running-jobs-input.md). |
 | B47 | `uv run`, astropy, joblib and `script` fail a job. | Open, with a test: [astropy-and-joblib-fail-the-job](bugs/astropy-and-joblib-fail-the-job.md). `uv run` fails loudly, and ran with [the manual's remedy](../docs/files.md#what-is-refused). `script` fails, and the job goes on. |
-| B48 | `scontrol requeue`, `sinfo` and `sshare` fail a batch script. A `#!/bin/sh` script that counts on bash goes wrong. | The first is a [stated limit](../docs/batch-scripts.md#the-queues-commands). The second was not tried. |
+| B48 | `scontrol requeue`, `sinfo` and `sshare` fail a batch script. A `#!/bin/sh` script that counts on bash goes wrong. | The first is a [stated limit](../docs/batch-scripts.md#the-queues-commands). The second is no bug, by reading: `/bin/sh` was dash on that machine, with or without Towline. |
 | B49 | A signal mask that an inline `syscall` sets kills a rank on a provider. | Open, with a test: [inline-signal-mask-kills-rank-on-provider](bugs/inline-signal-mask-kills-rank-on-provider.md). |
 | B50 | With Intel MPI, a scatter of zero items into a larger room aborts. | No bug: it aborts under Intel's own launcher too. |
 | B51 | With `--needs-at-least` and `*.nc`, an unchanged `grid.nc` fails the analysis once a member has failed. | A [stated limit](../docs/ensembles.md#members-that-fail). Not tried. |
