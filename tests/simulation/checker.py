@@ -120,7 +120,8 @@ class Checker:
         """Whether a fault may have caused it. The request needs `chunks`, which a lost commit may have held."""
         faults = self._world.faults
         if refusal.code == "lost":
-            return not self._stores.destroyed.keys().isdisjoint(chunks) or faults.is_recent(LONE_DISK_FAULTS)
+            has_lost_commits = self._world.lost_a_disk and faults.is_recent(LONE_DISK_FAULTS)
+            return has_lost_commits or not self._stores.destroyed.keys().isdisjoint(chunks)
         if refusal.code == "storage" and "stood still" in str(refusal):  # which its user may hear much later
             return any(server.disk.full_until_s for each in self._stores.servers.values() for server in each)
         if refusal.code == "storage":

@@ -352,3 +352,17 @@ assert index.Index(disk / "index.sqlite", lambda: None).query("SELECT digest FRO
 def test_an_index_of_an_earlier_release_opens_on_a_full_disk(tmp_path):
     own_mounts = ["unshare", "--map-root-user", "--mount"]
     subprocess.run([*own_mounts, sys.executable, "-c", UPGRADE_ON_A_FULL_DISK, tmp_path], check=True)
+
+
+async def test_a_server_that_cannot_read_what_it_writes_takes_no_copies_until_it_can(tmp_path, reads):
+    async with Stores(tmp_path / "home", servers=2) as stores:
+        admin, (root, _) = stores.admin(), await write(stores.client("a"), "a", sizes=[200_000] * 30)
+        reads.fail_reads(stores.path("b", 1) / "chunks")
+
+        async def is_well():
+            return not (await admin.usage("b")).problem
+
+        await eventually(lambda: admin.make_durable(root, "b", ["a"]))
+        assert "cannot read what it writes" in (await admin.usage("b")).problem
+        reads.fail_reads(None)
+        await eventually(is_well)

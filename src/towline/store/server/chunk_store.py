@@ -121,6 +121,7 @@ class ChunkStore:
         gone = [finding.row for finding in findings if finding.absent or finding.damaged]
         damaged = [finding.row for finding in findings if finding.damaged]
         self.has_seen_damage |= bool(damaged)
+        self.medium.doubts_reads |= any(finding.error or finding.damaged for finding in findings)
         with contextlib.suppress(StoreError):  # a full disk; what is gone reads as absent all the same
             if absent := {each.row.pack for each in findings if each.absent and each.row.pack}:
                 await self.packs.forget(sorted(absent))

@@ -32,6 +32,8 @@ class Medium:
         self._trial_began_s = 0.0
         self._trial_read: asyncio.Task[None] | None = None
         self._wrote_at_s = -math.inf
+        self.doubts_reads = False  # a chunk could not be read, or was damaged, since the last trial
+        self._read_failure = ""
 
     @property
     def hung_s(self) -> float:
@@ -83,20 +85,31 @@ class Medium:
             raise StoreError(str(self._failure), self._failure.code)
         if self._trial and not self._trial.done() and now_s() > self._trial_began_s + silence_s:
             raise StoreError("it cannot write: its storage does not answer")
-        if self._reads.hung_s > self._reads.limit_s and (self._trial_read is None or self._trial_read.done()):
-            self._trial_read = background.start(self._try_read())
-            await asyncio.wait([self._trial_read], timeout=_TRIAL_WAIT_S)
+        self.doubts_reads |= self._reads.hung_s > self._reads.limit_s
+        await self.require_readable(background)
         if self._reads.hung_s > SURELY_HUNG_S:  # no copy counts until it has been read
             raise StoreError("it is hung, since its storage does not answer a read")
+
+    async def require_readable(self, background: Tasks) -> None:
+        """Raises StoreError if a new file could not be read back, since no copy here would ever count."""
+        if (self.doubts_reads or self._read_failure) and (self._trial_read is None or self._trial_read.done()):
+            self.doubts_reads, self._trial_read = False, background.start(self._try_read())
+            await asyncio.wait([self._trial_read], timeout=_TRIAL_WAIT_S)
+        if self._read_failure:
+            raise StoreError(f"it cannot read what it writes: {self._read_failure}")
 
     async def _try_read(self) -> None:
         """If a new file can be read, the server can take copies, also in place of those that hang."""
         digest = digest_of(data := secrets.token_hex(8).encode())
         with contextlib.suppress(StoreError), self._table.changing_files([digest]), as_store_error():
             name, _ = await asyncio.to_thread(self._blobs.write, digest, data)
-            with contextlib.suppress(OSError):
-                if await asyncio.to_thread(self._blobs.read, name, cached=False) == data:
-                    self._reads.excuse_overdue()
+            try:
+                is_whole = await asyncio.to_thread(self._blobs.read, name, cached=False) == data
+                self._read_failure = "" if is_whole else "other bytes come back"
+            except OSError as error:
+                self._read_failure = error.strerror or repr(error)
+            if not self._read_failure:
+                self._reads.excuse_overdue()
             await self._table.off_loop(self._blobs.delete, name)
 
     async def _try_write(self) -> None:

@@ -248,6 +248,8 @@ class Requests:
                 self._arrivals.note(request.hold.name)
         if isinstance(request, Claim | Get | Pull) and self._store.packs.unindexed:
             await self._store.packs.take_in(request.digests)
+        if isinstance(request, Put | OpenPacks | Pull | Offer):
+            await self._store.medium.require_readable(self._fleet.background)
         match request:
             case Claim():
                 within_s = self._hashed_within_s(peer, request)
@@ -414,7 +416,7 @@ class Requests:
         try:
             await store.medium.unless_surely_hung(self._require_writable())
         except StoreError as refusal:
-            usage.full, usage.problem = True, f"{self._name}: {refusal}"
+            usage.full, usage.problem = True, "; ".join(filter(None, (f"{self._name}: {refusal}", usage.problem)))
             usage.free_bytes = usage.free_bytes if store.medium.hung_s else 0  # or more disk space would be advised
             usage.failing = refusal.code != "full"
         age = DiskAge(identity=facts.get("disk", self._new_disk_identity), probes=facts.get("probes", 0))
