@@ -29,7 +29,7 @@ These tables give each row's outcome. A link leads to the bug's own file. An ope
 | A19 | A job that e28670a launched still crashes on two long puts. | Open, with a test: [old-releases-job-crashes-on-long-puts](bugs/old-releases-job-crashes-on-long-puts.md). |
 | A20 | A pilot can start beyond `node_limit`. | Open, with a test: [pilot-starts-beyond-node-limit](bugs/pilot-starts-beyond-node-limit.md). |
 | A21 | static-tool-cannot-print-to-a-batch-log. | Fixed: [static-tool-cannot-print-to-a-batch-log](bugs/static-tool-cannot-print-to-a-batch-log.md). |
-| A22 | `ld.so --library-path DIR PROGRAM` exits with status 127. | Open, with a test: [loaders-own-library-path-fails](bugs/loaders-own-library-path-fails.md). |
+| A22 | `ld.so --library-path DIR PROGRAM` exits with status 127. | Fixed: [loaders-own-library-path-fails](bugs/loaders-own-library-path-fails.md). |
 | A23 | A command that only a Makefile names stays behind. | Open, with a test: [command-in-makefile-stays-behind](bugs/command-in-makefile-stays-behind.md). |
 | A24 | A leg cannot deliver a name that an earlier leg has removed. | Fixed: [remade-file-waits-to-be-delivered](bugs/remade-file-waits-to-be-delivered.md). |
 | A25 | A job cannot write in a folder that was made to hold a dataset. | Open, with a test: [inner-datasets-parent-is-read-only](bugs/inner-datasets-parent-is-read-only.md). |
@@ -89,8 +89,8 @@ These tables give each row's outcome. A link leads to the bug's own file. An ope
 | B35 | A delivery waits while its one store server is down, though the site has another. | A [stated limit](../docs/delivery.md#when-dir-is-full-missing-or-out-of-reach). Not tried. |
 | B36 | An accumulate never reaches a target that spins with no MPI call, where `mpiexec` on one node delivers it. | Open, with a test: [mpich-accumulate-waits-for-spinning-target](bugs/mpich-accumulate-waits-for-spinning-target.md). |
 | B37 | A process that spins and cannot park keeps its job without checkpoints. | Not tried. |
-| B38 | A thread that wakes on a timer hides a deadlock. | Open, with a test: [heartbeat-thread-hides-a-deadlock](bugs/heartbeat-thread-hides-a-deadlock.md). |
-| B39 | A wait with a time limit passes for stuck. | Open, with a test: [timed-wait-passes-for-stuck](bugs/timed-wait-passes-for-stuck.md). |
+| B38 | A thread that wakes on a timer hides a deadlock. | Fixed: [heartbeat-thread-hides-a-deadlock](bugs/heartbeat-thread-hides-a-deadlock.md). |
+| B39 | A wait with a time limit passes for stuck. | Fixed: [timed-wait-passes-for-stuck](bugs/timed-wait-passes-for-stuck.md). |
 | B40 | Under PBS, one broken node can keep a job off an idle cluster. | Not tried: it needs a real PBS. |
 | B41 | A mount that dies between its test and its listing holds `submit` up. | Not tried. |
 | B42 | If the node of a site's daemons stays off, its store needs a person to start again. | A [stated limit](../docs/strict-centres.md), since two servers must never share a `path`. |
@@ -100,7 +100,7 @@ These tables give each row's outcome. A link leads to the bug's own file. An ope
 | B46 | A purge that goes by modification times takes a running job's old inputs from its node. | Open, with a test: [purge-by-age-takes-running-jobs-input](bugs/purge-by-age-takes-running-jobs-input.md). |
 | B47 | `uv run`, astropy, joblib and `script` fail a job. | Open, with a test: [astropy-and-joblib-fail-the-job](bugs/astropy-and-joblib-fail-the-job.md). `uv run` fails loudly, and ran with [the manual's remedy](../docs/files.md#what-is-refused). `script` fails, and the job goes on. |
 | B48 | `scontrol requeue`, `sinfo` and `sshare` fail a batch script. A `#!/bin/sh` script that counts on bash goes wrong. | The first is a [stated limit](../docs/batch-scripts.md#the-queues-commands). The second is no bug, by reading: `/bin/sh` was dash on that machine, with or without Towline. |
-| B49 | A signal mask that an inline `syscall` sets kills a rank on a provider. | Open, with a test: [inline-signal-mask-kills-rank-on-provider](bugs/inline-signal-mask-kills-rank-on-provider.md). |
+| B49 | A signal mask that an inline `syscall` sets kills a rank on a provider. | Fixed: [inline-signal-mask-kills-rank-on-provider](bugs/inline-signal-mask-kills-rank-on-provider.md). |
 | B50 | With Intel MPI, a scatter of zero items into a larger room aborts. | No bug: it aborts under Intel's own launcher too. |
 | B51 | With `--needs-at-least` and `*.nc`, an unchanged `grid.nc` fails the analysis once a member has failed. | A [stated limit](../docs/ensembles.md#members-that-fail). Not tried. |
 | B52 | After lost work, a name with a time in it has the next put or signal refused. | It shows, and the refusal has a remedy that works. A [stated limit](../docs/steering.md). |
@@ -148,7 +148,7 @@ These tables give each row's outcome. A link leads to the bug's own file. An ope
 | C30 | Three of the scheduler's decisions took over 0.5 s. A simulated member stood still for 59 h. | Not tried. |
 | C31 | 5,120 ranks of Open MPI take over two minutes to their first step. | Not tried. |
 | C32 | A case of HDF5 reading another file after a move could not set itself up. Two cases of cancels and budgets were judged not to apply. | The HDF5 case ran and passed. The other two were not tried. |
-| C33 | RDMA hardware, `cxi`, `efa`, `opx`, `psm3`, a real PBS, NFS, Lustre and Cray's launchers had never been run. | Open, with a test: [psm3-never-passes-its-check](bugs/psm3-never-passes-its-check.md). PBS was [read against its source](bugs/pbs-provider-against-its-source.md). The rest was not tried, for lack of them. |
+| C33 | RDMA hardware, `cxi`, `efa`, `opx`, `psm3`, a real PBS, NFS, Lustre and Cray's launchers had never been run. | Fixed: [psm3-never-passes-its-check](bugs/psm3-never-passes-its-check.md). PBS was [read against its source](bugs/pbs-provider-against-its-source.md). The rest was not tried, for lack of them. |
 | C34 | The command line, `--writes`, `branch`, quotas, upgrades, the fence and more had never been run under faults. | No one suspicion. What testers have since found in these parts is in `bugs/`. |
 | C35 | Seed 44 of the simulation with `--ensembles --events 2` reports collected data. | It replayed at the release, and a tester judged it the checker's fault: see [its file](bugs/rot-beside-a-surplus-sweep.md). |
 | C36 | Seed 60086 with the same options fails. | At the release a tester found that it leaks room, and loses nothing. Not run again. |
