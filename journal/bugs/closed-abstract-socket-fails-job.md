@@ -1,17 +1,11 @@
 # Ranks on two nodes bind one abstract socket in turn, and the job fails although the first had closed it
 
-**Open.** `tests/known_issues/cases/closed-abstract-socket-fails-job/` shows it.
+Found by a model that tried to break the fixes, and made by 5166fb6d.
 
-Kind: failure
-Rank: 2
-Area: Files
-Promise: B12, B18, P4
-Trigger: Rank 0 binds an abstract Unix socket and closes it. After a barrier, rank 1 does the same on another node.
-Expected: It completes, as on one node. The name was free both times.
-Got: "ranks on two nodes bind the abstract socket @helper, so neither would find it taken".
-Cause: `SharedMemory._bound` in `pilot/files/outside/shared_memory.py` never forgets a name, and a node answers from it without asking whether the socket still exists.
-Repeats: 3 of 3
-Control: Passes on one node.
-Avoid: Put the rank in the socket's name.
-Made by: 5166fb6d
-Found by: a model that tried to break the fixes
+**Cause.** A node remembered each name for good.
+
+**Fix.** A process now binds first, and reports the socket's inode before the call returns. A node that is asked for the name looks whether its kernel still has that inode bound. Of two that bind at once, at least one finds the other. A look at the kernel alone was not taken: a report before the call would leave a moment in which neither has the name.
+
+**Test.** `test_one_abstract_socket_on_two_nodes_fails_the_job` in `tests/files/test_shared_memory.py`.
+
+**Cost.** One round to all nodes for each `bind` to an abstract name, and no longer only for the first.

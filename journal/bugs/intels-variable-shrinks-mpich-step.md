@@ -1,17 +1,9 @@
 # With `I_MPI_PERHOST=1` set, `mpiexec` silently runs an MPICH model on one rank a node, though MPICH ignores that variable
 
-**Open.** `tests/known_issues/cases/intels-variable-shrinks-mpich-step/` shows it.
+Found by a model testing recent fixes, and made by 85ab8ba4.
 
-Kind: wrong answer
-Rank: 2
-Area: Launchers
-Promise: LA1
-Trigger: `I_MPI_PERHOST` in the environment of an MPICH program, and `mpiexec` with no count.
-Expected: Two ranks, as under the `mpiexec` of MPICH.
-Got: One rank. With only `#SBATCH -n 2` and a value of 24, the job fails.
-Cause: `defaults_of` in `launchers/mpiexec_variables.py` uses one table for MPICH and Intel MPI.
-Repeats: every time
-Control: the same script without the trigger
-Avoid: Unset the variable, or give `-n`.
-Made by: 85ab8ba4
-Found by: a model testing recent fixes
+**Cause.** MPICH and Intel MPI had one table of variables.
+
+**Fix.** `I_MPI_` variables are left out if the job is known to be built with another MPI. That includes the host file and the time limits. Going by the job's kind of MPI alone was not taken: it is also "mpich" when no library was found, and [the variable would be ignored again](launcher-variables-are-ignored.md).
+
+**Test.** `test_intels_variables_mean_nothing_to_a_program_of_mpich` in `tests/end_to_end/test_script_sizes.py`.

@@ -1,17 +1,9 @@
 # In a job, `sacct -j ID.batch` also lists every step of `srun`, so a script gets several values in place of one
 
-**Open.** `tests/known_issues/cases/sacct-of-batch-step-lists-all-steps/` shows it.
+Found by a model testing recent fixes, and made by 85ab8ba4.
 
-Kind: wrong answer
-Rank: 3
-Area: Queue
-Promise: BS18
-Trigger: `sacct -j $SLURM_JOB_ID.batch` after an `srun`.
-Expected: One line.
-Got: One more line for each step.
-Cause: `_with_steps` in `batch/reports.py` picks rows only for a numbered step.
-Repeats: every time
-Control: the same script without the trigger
-Avoid: Add `-X`.
-Made by: 85ab8ba4
-Found by: a model testing recent fixes
+**Cause.** Only a numbered step chose among the rows.
+
+**Fix.** A named step, such as `batch` or `extern`, gets the job's own row alone.
+
+**Test.** `test_sacct_of_a_named_step_has_one_line` in `tests/end_to_end/test_queue_answers.py`.

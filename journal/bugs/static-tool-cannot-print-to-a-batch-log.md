@@ -13,7 +13,10 @@ status once all is written. So the script's next line comes after the tool's las
 **Not taken.** The proxy could have a write made for the tool while the kernel holds the call. But a signal makes the kernel repeat a held call, and
 Go's runtime sends many, so lines could come twice. A copier beside the tool would keep its process id, and lose the order of the lines.
 
-**Cost.** One more process for each such tool, and `$!` is the relay's id. A signal to the whole group reaches the tool twice. `tool >file` and `env
+**Cost.** One more process for each such tool, and `$!` is the relay's id. If the tool leads its group, a signal to that group reaches it twice. `tool >file` and `env
 -i tool` still fail the job, with the cause.
+
+**Later.** A model testing this fix found that every signal to the group came twice, and that SIGXCPU killed a tool with a handler. The relay now leaves
+the tool's group, and passes on every signal that does not concern itself.
 
 **Test.** `tests/end_to_end/test_script_ends.py`, and `tests/pilot/test_step_ends.py` through moves.

@@ -1,17 +1,11 @@
 # A script with `--exclusive -n 2` mentions a step of 512 ranks that it never runs, and each rank gets 256 cores and threads
 
-**Open.** `tests/known_issues/cases/unused-step-inflates-exclusive-job/` shows it.
+Found by a model testing recent fixes, and made by 85ab8ba4.
 
-Kind: wrong answer
-Rank: 2
-Area: Queue
-Promise: BS8, LA3
-Trigger: A large count in a branch that is not taken, or in a here-document for another job.
-Expected: Two ranks with one core each.
-Got: Two ranks with `OMP_NUM_THREADS=256`.
-Cause: `widest_step` in `batch/script_steps.py` takes the last assignment in the text and reads here-documents, and `programs_for` raises the cores by it with no bound.
-Repeats: every time
-Control: the same script without the trigger
-Avoid: Leave `--exclusive` out.
-Made by: 85ab8ba4
-Found by: a model testing recent fixes
+**Cause.** Any step in the text raised the cores of each slot, by the last value of its variables. The default number of threads then followed those cores.
+
+**Fix.** The job records the cores that a task asked for, and the default threads follow those. A step raises the cores by the least value of each variable, and not at all from a here-document. One in a branch or a function counts by its `-c`, but for no more ranks than the job has tasks. Leaving such steps out altogether was not taken, since `srun -c 2` inside an `if` is ordinary.
+
+**Cost.** A conditional step that does start more ranks than the job has tasks fails the job, with the remedy. An unused one with a large `-c` still makes the job ask for more cores.
+
+**Test.** `test_sizes` in `tests/batch/test_reading.py`, and `test_cores_that_were_added_for_one_step_change_no_other` in `tests/end_to_end/test_script_sizes.py`.

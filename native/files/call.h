@@ -165,7 +165,7 @@ long run_removal(struct call *call, long (*handler)(struct call *));
 long change_name_outside(struct call *call, int at, const char *path);
 long open_outside(struct call *call, const char *path, const struct stat *status);
 long touch_outside(struct call *call, int at, const char *path, const struct stat *status, int64_t mode);
-__attribute__((noinline)) void note_if_abstract(const struct call *bind);
+__attribute__((noinline)) int bind_if_abstract(struct call *bind);
 long on_opened(struct call *);
 long open_elsewhere(struct call *call, const struct stat *directory);
 int is_closed_to_changes(int at, const char *path);

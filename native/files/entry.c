@@ -336,7 +336,7 @@ __attribute__((always_inline)) static inline long make_call(struct call *call, i
     if (call->number == SYS_read || call->number == SYS_write)
         return make_mapped_call(call); /* in this frame, for speed */
     if (call->number == SYS_linkat) return make_link(call);
-    if (call->number == SYS_bind) note_if_abstract(call);
+    if (call->number == SYS_bind && bind_if_abstract(call)) return call->result;
     if (call->number == SYS_execve) bring_for_loader((char *)call->arg[0], (char **)call->arg[1]);
     if (call->number == SYS_execve && is_link_to_executable(AT_FDCWD, (char *)call->arg[0])) return execute_link(call);
     if (call->number == SYS_openat && is_link_to_executable(call->arg[0], (char *)call->arg[1]) &&

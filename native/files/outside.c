@@ -70,18 +70,23 @@ void note_if_in_memory(const char *path) {
 }
 
 static long report_binding(struct call *call) {
-    return consent_for_path(call, (struct request){BIND_ABSTRACT}, AT_FDCWD, (char *)call->arg[0]);
+    struct request request = {BIND_ABSTRACT, .detail = call->arg[1]};
+    return consent_for_path(call, request, AT_FDCWD, (char *)call->arg[0]);
 }
 
-/* The name of an abstract socket is the node's too. It is written as in /proc/net/unix. */
-void note_if_abstract(const struct call *bind) {
+/* The name of an abstract socket is the node's too. It is written as in /proc/net/unix, where the proxy sees by the
+ * inode whether it is still bound. Returns whether the call has been made. */
+int bind_if_abstract(struct call *bind) {
     const struct sockaddr_un *address = (void *)bind->arg[1];
     size_t bytes = (socklen_t)bind->arg[2] - offsetof(struct sockaddr_un, sun_path);
-    if (!address || !bytes || bytes > sizeof address->sun_path || shim_level() < SINCE_JUDGED_MODES_AND_NAMES) return;
-    if (address->sun_family != AF_UNIX || *address->sun_path) return;
+    if (!address || !bytes || bytes > sizeof address->sun_path || shim_level() < SINCE_JUDGED_MODES_AND_NAMES) return 0;
+    if (address->sun_family != AF_UNIX || *address->sun_path) return 0;
     char name[sizeof address->sun_path + 1] = "";
     for (size_t i = 0; i < bytes; i++) name[i] = address->sun_path[i] ?: '@';
-    run(&(struct call){0, {(long)name}}, report_binding);
+    struct stat bound = {0};
+    if (!(bind->result = SYS(bind, bind->arg[0], address, bind->arg[2]))) SYS(fstat, bind->arg[0], &bound);
+    run(&(struct call){0, {(long)name, bound.st_ino}}, report_binding);
+    return 1;
 }
 
 /* Looks at each library in a list, as the program itself would. Towline's own need no look. */

@@ -12,7 +12,8 @@
 #include <sys/wait.h>
 
 enum { LOOK_MS = 25, CANNOT_EXECUTE = 126 };
-static const int PASSED_ON[] = {SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGALRM, SIGTERM};
+/* These concern the relay itself. Every other signal is passed on. */
+static const int KEPT[] = {SIGKILL, SIGSTOP, SIGCHLD, SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGSYS, SIGURG};
 static struct pollfd pipes[] = {{-1}, {-1, POLLIN}, {-1, POLLIN}}; /* by the descriptor that each is copied to */
 static pid_t program;
 
@@ -20,6 +21,15 @@ static void pass_on(int number) {
     int error = errno;
     kill(program, number);
     errno = error;
+}
+
+/* Also takes them out of `blocked`. */
+static void handle_others(sighandler_t handler, sigset_t *blocked) {
+    sigset_t others;
+    sigfillset(&others);
+    for (size_t i = 0; i < sizeof KEPT / sizeof *KEPT; i++) sigdelset(&others, KEPT[i]);
+    for (int number = 1; number < NSIG; number++)
+        if (sigismember(&others, number) == 1 && signal(number, handler) != SIG_ERR) sigdelset(blocked, number);
 }
 
 static _Noreturn void give_up(const char *what, int status) {
@@ -78,10 +88,8 @@ static void start_program(char **argv) {
     }
     for (int fd = 0; fd < 3; fd++)
         if (!fd || pipes[fd].fd >= 0) close(write_ends[fd]);
-    for (size_t i = 0; i < sizeof PASSED_ON / sizeof *PASSED_ON; i++) {
-        signal(PASSED_ON[i], pass_on);
-        sigdelset(&usual, PASSED_ON[i]);
-    }
+    setpgid(0, 0); /* a signal to the program's group reaches it without help */
+    handle_others(pass_on, &usual);
     sigprocmask(SIG_SETMASK, &usual, 0);
 }
 
@@ -95,7 +103,7 @@ int main(int argc, char **argv) {
             while (unread > 0) unread -= copy(to);
     copy_news(0);
     if (is_open() && !fork()) { /* for what the program has left running */
-        for (size_t i = 0; i < sizeof PASSED_ON / sizeof *PASSED_ON; i++) signal(PASSED_ON[i], SIG_IGN);
+        handle_others(SIG_IGN, &(sigset_t){0});
         while (is_open()) copy_news(-1);
         return 0;
     }

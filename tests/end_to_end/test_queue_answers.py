@@ -30,3 +30,10 @@ def test_a_member_has_its_own_id_and_its_number(me):  # noqa: F811
     first, job = completed(me, "job.slurm")
     wanted = [f"JobId={job} ArrayJobId={first} ArrayTaskId=8 JobName=tide", f"{first}_8 {job}", f"{first}_8|{job}"]
     assert me("logs", job).stdout.splitlines() == [*wanted, "tide", "RUNNING"]
+
+
+def test_sacct_of_a_named_step_has_one_line(me):  # noqa: F811
+    write(
+        me, "#!/bin/sh\n#SBATCH -n 1\nsrun true; for s in batch extern; do sacct -nPj $SLURM_JOB_ID.$s -o State; done"
+    )
+    assert me("run", "job.slurm").stdout == "RUNNING\n" * 2

@@ -66,3 +66,21 @@ def test_a_static_tool_prints_in_order_and_keeps_its_name_status_and_signals(me,
     write(me, script)
     lines = ["first", *map(str, range(30000)), "./tool ready", "7", "TERM ready", "told", "5", "KILL ready", "137"]
     assert me("run", "job.slurm").stdout.splitlines() == [each for each in lines if errors == "log" or " " not in each]
+
+
+SIGNALLED_TOOL = b"""
+#include <signal.h>
+#include <unistd.h>
+static void stop(int number) { _exit(getpgid(getppid()) == getpgrp() ? 2 : 1); }
+int main(void) {
+    signal(SIGXCPU, stop);
+    for (write(1, "ready\\n", 6);;) pause();
+}
+"""
+
+
+def test_a_static_tool_handles_a_rare_signal_and_its_relay_hears_none_for_the_group(me):  # noqa: F811
+    subprocess.run(["cc", "-static", "-xc", "-", "-o", me.cwd / "tool"], input=SIGNALLED_TOOL, check=True)
+    script = "./tool & until grep -q ready log; do sleep 0.05; done; kill -XCPU $!; wait $!; echo $?"
+    write(me, f"#!/bin/bash\n#SBATCH -n 1 -o log\n{script}")
+    assert me("run", "job.slurm").stdout == "ready\n1\n"

@@ -1,5 +1,7 @@
 """No model runs on fewer ranks or threads than its script meant."""
 
+import subprocess
+
 import pytest
 
 from tests.end_to_end.test_directives import me, write  # noqa: F401
@@ -59,3 +61,18 @@ def test_the_script_has_the_first_components_settings(me):  # noqa: F811
         [ -e id ] || sbatch -n 3 job.slurm >id""",
     )
     assert me("run", "job.slurm").stdout == "ocean warm ocean.out 2 1\nocean warm ocean.out 3 1\n"
+
+
+def test_cores_that_were_added_for_one_step_change_no_other(me):  # noqa: F811
+    steps = "srun printenv OMP_NUM_THREADS; srun -c 2 printenv OMP_NUM_THREADS; printenv OMP_NUM_THREADS_ALL"
+    write(me, f"#!/bin/sh\n#SBATCH -n 1 --exclusive\n{steps}")
+    assert me("run", "job.slurm").stdout.split() == ["1", "2", "1"]
+    write(me, "#!/bin/sh\n#SBATCH -N 1 -c 2\nsrun -c $SLURM_CPUS_PER_TASK echo once; mpiexec -n 4 true")
+    assert me("run", "job.slurm").stdout == "once\n"
+
+
+def test_intels_variables_mean_nothing_to_a_program_of_mpich(me):  # noqa: F811
+    source = b'#include <mpi.h>\n#include <stdio.h>\nint main() { MPI_Init(0, 0); printf("x"); return MPI_Finalize(); }'
+    subprocess.run(["mpicc.mpich", "-xc", "-", "-o", me.cwd / "model"], input=source, check=True)
+    write(me, "#!/bin/sh\n#SBATCH -N 1 -n 2\nI_MPI_PERHOST=1 I_MPI_HYDRA_HOST_FILE=missing mpiexec ./model")
+    assert me("run", "job.slurm").stdout.count("x") == 2

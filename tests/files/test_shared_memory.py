@@ -90,7 +90,9 @@ async def test_one_abstract_socket_on_two_nodes_fails_the_job(job):
     for rank, each in enumerate(ranks):
         for own in (f"{name}\0{rank}", f"{name}\0{rank}", ""):
             await each(bind, name=own)
-    await ranks[0](bind, name=name)
+    for each in ranks * 2:  # each closes it at once
+        await each(bind, name=name)
+    await ranks[0]("(lambda held: [held.bind(name), held.detach()])(__import__('socket').socket(1))", name=name)
     assert not job.failures
     await ranks[1].attempt(bind, name=name)
     assert f"abstract socket @{name[1:]}," in first_failure(job)

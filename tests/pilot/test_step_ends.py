@@ -113,3 +113,21 @@ async def test_a_static_tool_prints_to_the_scripts_log_through_moves(two_sites, 
     queue = QueueJob(queue="slurm", variables={}, output="log", error="log", directory=".")
     exited, widths = await through_restarts(two_sites, await batch(two_sites, 3, script, inputs, queue=queue), seed=2)
     assert widths and await two_sites.printed(exited) == "tool\nits child\n3\n" * 3
+
+
+async def test_a_watchdog_gets_every_line_and_never_the_end_of_its_input(rig):
+    script = f"""
+        touch log
+        watch() {{ while read line; do case $line in NaN) break; esac; done; }}
+        tail -f log | {{ watch; : >wrong.1; }} &
+        tail -f log | grep 1 | {{ watch; : >wrong.2; }} &
+        tail -f log | {{ found=$(grep -m 1 NaN); : >wrong.3; }} &
+        tail -f log | bash -c 'while read -t 900 line; do :; done; : >wrong.4' &
+        tail -f log | {sys.executable} -c 'list(open(0)); open("wrong.5", "w")' &
+        tail -n +1 -f log | grep 1 | while read line; do /bin/echo $line; done | sort >digest.1 &
+        tail -n +1 -f log | perl -ne 'print if /1/' >digest.2 &
+        until [ "$(pgrep -c -s 0 -r S -x tail)" = 7 ]; do sleep 0.1; done
+        srun sleep 1; seq 30 >>log
+    """
+    exited, stdout, stderr = await outcome(rig, 1, script, sites="a", after="cat digest.? | wc -l; echo wrong.*")
+    assert (exited.failure, stdout) == (None, "24\nwrong.*\n"), stderr

@@ -64,18 +64,38 @@ def slots_by_node(part: Component, cores: int = 0) -> list[int]:
     return [tasks // nodes + (node < tasks % nodes) for node in range(nodes)]
 
 
+def _widest(request: Request, text: str, whole_node: int = 0) -> Width:
+    if len(request.components) > 1 or node_size(request) == "asked":
+        return Width()
+    [part] = request.components
+    asked, has_tasks = slots_by_node(part), part.tasks or part.tasks_per_node or _implied_tasks(part)
+    widest = widest_step(text, len(asked), sum(asked) if has_tasks else 0, names_nodes=bool(_nodes(part)))
+    return Width(max(widest.of_any, whole_node * bool(part.nodes)), widest.of_srun)
+
+
+def _cores_of_a_slot(request: Request, part: Component, widest: Width) -> int:
+    is_settled = part.hardware.told or "SLURM_OVERCOMMIT" in request.variables
+    slots = slots_by_node(part, widest.of_any)[0]
+    return max(part.cores_per_task or 1, 0 if is_settled else -(-widest.of_srun // slots))
+
+
+def _asked_cores(request: Request, text: str) -> tuple[int, int]:
+    """Those of a task and of a node, as in `QueueJob`."""
+    if request.queue != "slurm" or len(request.components) > 1 or node_size(request) != "cores open":
+        return 0, 0
+    [part] = request.components
+    cores = part.cores_per_task or 1
+    has_more = _cores_of_a_slot(request, part, _widest(request, text)) > cores
+    return cores * has_more, 0 if part.hardware.is_whole else cores * slots_by_node(part)[0]
+
+
 def programs_for(request: Request, script: Program, text: str, whole_node: int = 0) -> list[Program]:
     """One for each component. A node whose size is open gets cores for the widest step, or those of a `whole_node`."""
-    first, widest = request.components[0], Width()
-    if len(request.components) == 1 and node_size(request) != "asked":
-        asked, has_tasks = slots_by_node(first), first.tasks or first.tasks_per_node or _implied_tasks(first)
-        widest = widest_step(text, len(asked), sum(asked) if has_tasks else 0)
-        widest = Width(max(widest.of_any, whole_node * bool(first.nodes)), widest.of_srun)
+    widest = _widest(request, text, whole_node)
     layouts = [slots_by_node(part, widest.of_any) for part in request.components]
     programs = []
     for part, layout in zip(request.components, layouts, strict=True):
-        is_settled = part.hardware.told or "SLURM_OVERCOMMIT" in request.variables
-        cores = max(part.cores_per_task or 1, 0 if is_settled else -(-widest.of_srun // layout[0]))
+        cores = _cores_of_a_slot(request, part, widest)
         memory_bytes = (part.node_bytes or 0) // layout[0] + (part.core_bytes or 0) * cores
         memory_bytes += (part.total_bytes or 0) // sum(map(sum, layouts))
         if memory_bytes >> 60:
@@ -100,11 +120,14 @@ def queue_job(request: Request, members: Sequence[int], submitted_in: str, text:
     output, error, stdin = ("" if each in (os.devnull, "none") else each for each in (output, error, request.input))
     variables = _slurms_variables(request, members) if request.queue == "slurm" else {"PBS_QUEUE": "towline"}
     variables["SLURM_SUBMIT_DIR" if request.queue == "slurm" else "PBS_O_WORKDIR"] = submitted_in
+    task_cores, node_cores = _asked_cores(request, text)
     return QueueJob(
         queue=request.queue,
         variables=variables | request.variables,
         implied=_implied_variables(request),
         node_size=node_size(request),
+        asked_task_cores=task_cores,
+        asked_node_cores=node_cores,
         threads=request.components[0].hardware.threads * (request.queue == "pbs"),
         sets_threads=bool(request.queue == "pbs" and _SETS_THREADS.search(text)),
         output=output,

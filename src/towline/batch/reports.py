@@ -179,7 +179,7 @@ def _with_steps(rows: Sequence[Row], word: str) -> list[Row]:
     """The job's own row stands for its batch step."""
     named, step = _named(rows, [word]), parse_id(word).step
     if not step.isdecimal():
-        return named
+        return [row for row in named if not (step and "Step" in row)]
     if not (found := [row for row in named if row.get("Step") == step]):
         return [named[0] | {UNKNOWN_STEP: word}]
     return found

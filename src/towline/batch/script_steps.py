@@ -1,9 +1,11 @@
 """What a batch script's text shows of the sizes of its steps. A launcher checks again when it is called."""
 
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
+from towline.batch.script_branches import unconditional, without_unused_fallbacks
+from towline.batch.shells import without_here_documents
 from towline.protocol.base import Refusal
 from towline.protocol.queue_commands import LAUNCHER
 from towline.protocol.queue_job import OPEN_SIZE_REMEDY
@@ -39,7 +41,7 @@ class Width(NamedTuple):
     """The most cores that a step is seen to ask for on one node."""
 
     of_any: int = 0
-    of_srun: int = 0  # which, unlike mpiexec, puts no two ranks on a core
+    of_srun: int = 0  # which, unlike mpiexec, puts no two ranks on a core. In doubt it is the least
 
 
 def _code_of(script: str) -> str:
@@ -69,10 +71,20 @@ def _steps_in(code: str) -> Iterator[SeenStep]:
         yield step
 
 
-def widest_step(script: str, nodes: int, tasks: int) -> Width:
+def widest_step(script: str, nodes: int, tasks: int, *, names_nodes: bool) -> Width:
     """In a job of so many nodes and tasks. It knows numbers, and variables that are set to numbers."""
-    values = dict(_NUMBER.findall(code := _code_of(script)))
+    code = _code_of(script)
+    sure = unconditional(own := without_here_documents(code))
+    least = dict(sorted(_NUMBER.findall(own), key=lambda each: -int(each[1])))
+    surely_set = {name: least.get(name, value) for name, value in _NUMBER.findall(sure)}
+    # A step that may not run is believed about the cores of a rank, but not that it has more ranks than the job.
+    of_doubtful = _widest_in(own, least, nodes, tasks, most_per_node=-(-tasks // nodes)).of_srun
+    of_srun = max(of_doubtful, _widest_in(sure, surely_set, nodes, tasks).of_srun)
+    searched, values = (code, dict(_NUMBER.findall(code))) if names_nodes else (own, least)
+    return Width(_widest_in(searched, values, nodes, tasks).of_any, of_srun)
 
+
+def _widest_in(code: str, values: Mapping[str, str], nodes: int, tasks: int, most_per_node: int = 0) -> Width:
     def number(word: str) -> int:
         name = found[1] if (found := re.match(r"""["']?\$?\{?(\w+)""", word)) else ""
         return int(text) if re.fullmatch("[0-9]{1,5}", text := values.get(name) or name) else 0
@@ -80,7 +92,8 @@ def widest_step(script: str, nodes: int, tasks: int) -> Width:
     def on_a_node(part: dict[str, str]) -> int:
         ranks, per_node, own, cores = (number(part.get(each, "")) for each in ("ranks", "per node", "nodes", "cores"))
         ranks = ranks or tasks * (not per_node)
-        return max(-(-ranks // (own or nodes)), min(per_node, ranks or per_node), 1) * (cores or 1)
+        per_node = max(-(-ranks // (own or nodes)), min(per_node, ranks or per_node), 1)
+        return min(per_node, most_per_node or per_node) * (cores or 1)
 
     widest = Width()
     for launcher, parts in _steps_in(code):
@@ -93,7 +106,8 @@ def widest_step(script: str, nodes: int, tasks: int) -> Width:
 
 def refuse_ranks_by_hardware(name: str, script: str, *, has_tasks: bool) -> None:
     """For a job whose nodes would have the centre's cores, and here have too few."""
-    code, counts = _code_of(script), _COUNTS_OF_CORES | (set() if has_tasks else {"SLURM_TASKS_PER_NODE"})
+    code = without_unused_fallbacks(_code_of(script), has_tasks=has_tasks)
+    counts = _COUNTS_OF_CORES | (set() if has_tasks else {"SLURM_TASKS_PER_NODE"})
     if not has_tasks and (bare := _BARE_LAUNCH.search(code)) and not _MAY_GIVE_A_COUNT.search(code, 0, bare.start()):
         raise Refusal(f"{name} runs {bare[1]} with no number of ranks. {OPEN_SIZE_REMEDY}")
 

@@ -67,6 +67,9 @@ class QueueJob(Record, omit_defaults=True):
     variables: dict[str, str] = {}  # those of the queue that the directives settle
     implied: dict[str, str] = {}  # more of them, which follow from other options than their own
     node_size: NodeSize = "asked"
+    # What Slurm would give a task and a node, where the job may have more for the sake of its widest step. Or else 0.
+    asked_task_cores: int = 0
+    asked_node_cores: int = 0
     threads: int = 0  # what PBS gives the script as OMP_NUM_THREADS and NCPUS
     sets_threads: bool = False  # the script is seen to set OMP_NUM_THREADS itself
     # The script's files, with Slurm's patterns such as %j. `error` may equal `output`. Empty: there is no such file.

@@ -113,6 +113,8 @@ def _comparable(spec: JobSpec) -> JobSpec:
             names_in_folders=[],
             implied={},
             node_size="asked",
+            asked_task_cores=0,
+            asked_node_cores=0,
             threads=0,
             sets_threads=False,
         )

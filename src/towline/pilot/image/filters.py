@@ -2,20 +2,24 @@
 
 A *filter* is a process whose stdin is a pipe, such as the script's `tee`, or `grep` behind `tail -f`. Only `tail -f`
 and `sleep` are ended for a filter's sake. Ending any other writer would have a part of its data pass for the whole.
+A *watcher* is a filter that may take the end of its input for the event that it awaits, as a shell's loop does. It gets
+every line, and is then killed while its pipe is held open.
 """
 
 import asyncio
 import contextlib
 import fcntl
 import os
+import re
 import select
 import signal
 import stat
 import termios
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
+from towline.batch.shells import shell_among
 from towline.pilot.image.leftovers import POLL_S, let_catch_up, names_of, waits_on_pipe
 from towline.pilot.image.standard_tools import is_behind, is_idle_tool
 from towline.pilot.process import procfs
@@ -24,6 +28,8 @@ _STANDSTILL_S = 10.0
 _LOOK_S, _REST_PER_LOOK = 0.25, 200
 _OWN_TIME_FIELDS = (14, 15)  # of /proc/PID/stat
 _WAIT_CALLS = (b"61 ", b"247 ")  # wait4 and waitid
+_SELECT_CALLS = (b"7 ", b"23 ", b"270 ", b"271 ")  # poll, select, pselect6 and ppoll, as for `read -t`
+_INTERPRETER = re.compile(r"(python|perl|ruby|tclsh)[\d.]*")
 
 
 class _Input(NamedTuple):
@@ -56,6 +62,8 @@ class Filters:
         self._find, self._can_run, self._left_s = find, can_run, max(linger_s, _STANDSTILL_S)
         self._ended_early: set[int] | None = None  # pipes. None: any may have
         self._least_unread: dict[int, int] = {}  # by pipe, of those that have had a backlog and still have a writer
+        self._scripts_files: set[int] = set()  # the inodes of what the script itself last had open for writing
+        self._held: dict[int, int] = {}  # by pipe of a watcher: a descriptor that keeps it from ending
         self.killed: list[str] = []
 
     async def watch(self, ending: asyncio.Future[int], family: Callable[[], list[int]]) -> None:
@@ -66,8 +74,9 @@ class Filters:
             with contextlib.suppress(OSError):
                 script, *others = family()
                 ended = {each.pipe for each in map(_input_of, others) if each and each.has_ended}
+                files = _outputs_of(script)
                 if self._can_run() and procfs.descriptors(script):  # or else it is exiting, which ends its pipes
-                    self._ended_early = ended
+                    self._ended_early, self._scripts_files = ended, files
             rest_s = max(_LOOK_S, (time.thread_time() - began_s) * _REST_PER_LOOK)
 
     async def let_finish(self, *, outlasts_cuts: bool) -> None:
@@ -78,11 +87,60 @@ class Filters:
             while outlasts_cuts and not self._can_run():
                 await asyncio.sleep(POLL_S)
             self.killed = names_of(pids := self._to_end_for_filters() if self._can_run() else [])
-            for pid in pids:
-                with contextlib.suppress(ProcessLookupError, PermissionError):
-                    os.kill(pid, signal.SIGKILL)
-            await self._wait_while(lambda: {pid for pid in pids if _is_alive(pid)}, outlasts_cuts)
-            await self._wait_while(self._work_on_last_lines, outlasts_cuts)
+            try:
+                if pids:
+                    self._hold_pipes_of_watchers()
+                _kill(pids)
+                await self._wait_while(lambda: {pid for pid in pids if _is_alive(pid)}, outlasts_cuts)
+                await self._wait_while(lambda: self._end_idle_watchers() | self._work_on_last_lines(), outlasts_cuts)
+            finally:
+                for pipe in self._held_alone():
+                    self._end_watchers_of(pipe)
+                while self._held:
+                    os.close(self._held.popitem()[1])
+
+    def _is_watcher(self, pid: int) -> bool:
+        """Unlike a shell, an interpreter keeps lines until its input ends. So it is spared if it has its own output."""
+        with contextlib.suppress(OSError):
+            name = os.path.basename(os.fsdecode(procfs.read(pid, "cmdline").partition(b"\0")[0]))
+            if _INTERPRETER.fullmatch(name):
+                return _outputs_of(pid) <= self._scripts_files
+            return bool(shell_among([name.removeprefix("-")]))
+        return False
+
+    def _hold_pipes_of_watchers(self) -> None:
+        """Not those that the script wrote to, whose end is real."""
+        pids = self._find()
+        written = set[int]().union(*map(_outputs_of, pids)) - self._scripts_files
+        for pid in filter(self._is_watcher, pids):
+            if (source := _input_of(pid)) and source.pipe in written and source.pipe not in self._held:
+                with contextlib.suppress(OSError):
+                    self._held[source.pipe] = os.open(f"/proc/{pid}/fd/0", os.O_WRONLY | os.O_NONBLOCK)
+
+    def _held_alone(self) -> set[int]:
+        return set(self._held).difference(*map(_outputs_of, self._find() if self._held else ()))
+
+    def _readers_of(self, pipe: int) -> dict[int, _Input]:
+        return {pid: source for pid in self._find() if (source := _input_of(pid)) and source.pipe == pipe}
+
+    def _end_idle_watchers(self) -> set[object]:
+        """Those that have dealt with their last lines. Returns the work of all whose writers have gone."""
+        work = set[object]()
+        for pipe in self._held_alone():
+            readers = self._readers_of(pipe)
+            unread_bytes = sum(source.unread_bytes for source in readers.values())
+            work.add((pipe, unread_bytes))
+            if not readers or (self._can_run() and not unread_bytes and any(map(_awaits_input, readers))):
+                self._end_watchers_of(pipe)
+        return work
+
+    def _end_watchers_of(self, pipe: int) -> None:
+        try:
+            pids = list(filter(self._is_watcher, self._readers_of(pipe)))
+            self.killed = sorted({*self.killed, *names_of(pids)})
+            _kill(pids)
+        finally:
+            os.close(self._held.pop(pipe))
 
     async def _wait_while(self, work: Callable[[], set[object]], outlasts_cuts: bool) -> None:
         """While there is any `work`, and it changes. A look may miss a process whose parent is just ending."""
@@ -129,6 +187,30 @@ class Filters:
                 if _waits_for_child(pid):
                     doomed.add(pid)
         return [pid for pid in pids if pid in doomed]
+
+
+def _kill(pids: Iterable[int]) -> None:
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError, PermissionError):
+            os.kill(pid, signal.SIGKILL)
+
+
+def _outputs_of(pid: int) -> set[int]:
+    """The inodes of what it has open for writing, other than devices."""
+    inodes = set[int]()
+    with contextlib.suppress(OSError):
+        for path in (f"/proc/{pid}/fd/{fd}" for fd in procfs.descriptors(pid)):
+            with contextlib.suppress(OSError):
+                if os.lstat(path).st_mode & stat.S_IWUSR and not stat.S_ISCHR((file := os.stat(path)).st_mode):
+                    inodes.add(file.st_ino)
+    return inodes
+
+
+def _awaits_input(pid: int) -> bool:
+    """On its stdin, and not from a command that it runs for the last line."""
+    with contextlib.suppress(OSError):
+        return procfs.read(pid, "syscall").startswith((b"0 0x0 ", *_SELECT_CALLS))
+    return False
 
 
 def _writes_to(pid: int, pipes: set[int]) -> bool:

@@ -32,7 +32,11 @@ class PendingCall(Record):
             has_asked_for_nodes = any(program.slots_by_node for program in spec.programs)
             mpi: Mpi = "intel" if spec.built_with == "intel" else spec.mpi
             allocation = Allocation(spec.ranks, mpi, nodes_of(spec), has_asked_for_nodes, self.step_id, files)
-            allocation.is_size_open = bool(spec.queue and spec.queue.node_size == "open")
+            allocation.is_mpi_known = bool(spec.built_with)
+            if spec.queue:
+                allocation.is_size_open = spec.queue.node_size == "open"
+                allocation.asked_task_cores = spec.queue.asked_task_cores
+                allocation.asked_node_cores = spec.queue.asked_node_cores
             return read_request(argv, self.call.env, self.call.directory, allocation)
         except NeedsFile as need:
             self.reading = os.fsencode(need.path)

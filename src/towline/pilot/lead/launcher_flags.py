@@ -32,5 +32,6 @@ def read_request(
     if request.ranks > MOST_RANKS:
         raise CannotHonour(f"can start at most {MOST_RANKS:,} ranks, and was asked for {request.ranks:,}")
     for layout in request.layouts:
-        layout.threads = layout.threads or cores_a_rank(layout, allocation.nodes)
+        cores = cores_a_rank(layout, allocation.nodes)
+        layout.threads = layout.threads or layout.cores or min(cores, allocation.asked_task_cores or cores)
     return request

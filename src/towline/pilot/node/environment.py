@@ -72,7 +72,7 @@ def build_environment(
     if bundle and (command_dirs := read_submitter(bundle).command_dirs):
         env["PATH"] = ":".join(dict.fromkeys((*env["PATH"].split(":"), *map(os.fsdecode, command_dirs))))
     # Left unset, the number of threads would follow the node, and with it the program's rounding.
-    threads = str(scripts_threads(spec) or _cores_of(spec, rank))
+    threads = str(scripts_threads(spec) or (spec.queue and spec.queue.asked_task_cores) or _cores_of(spec, rank))
     if spec.batch and not (spec.queue and spec.queue.queue == "pbs"):  # PBS does set it for its scripts
         env |= spec.env | {SCRIPTS_THREADS: threads}  # never that of the job which submitted this one
     else:

@@ -18,8 +18,10 @@ import asyncio
 import contextlib
 import itertools
 import os
+import re
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
+from pathlib import Path
 
 from towline.pilot.contracts import CannotCut, NodeContext
 from towline.pilot.files.coherence.exchange import Exchange
@@ -31,6 +33,7 @@ from towline.protocol.levels import Since
 # Runtimes make these under random names, and work without them or for one process only.
 _OF_RUNTIMES = (b"sem.mp-", b"mpich", b"__KMP", b"pym-", b"ucx")
 _SEMAPHORE = b"sem."
+_BOUND_SOCKET = re.compile(rb"(?m)^(?:\S+ +){6}(\d+) @")
 PATIENCE_S = 60.0
 _MOST_NAMES = 10_000
 _NO_RANK = 1 << 32  # the owner of an abandoned name
@@ -70,7 +73,7 @@ class SharedMemory:
         self._elsewhere = context.run_dir / _ELSEWHERE
         self._makers: dict[bytes, _Maker] = {}  # of the latest names. The notes of `NodeObjects` have all
         self.abandoned: set[bytes] = set()  # each cut saves them
-        self._bound: set[bytes] = set()  # the abstract sockets of this node's processes. Each starts with @
+        self._bound: dict[bytes, set[int]] = {}  # the inodes of this node's abstract sockets. A name starts with @
         self._questions = itertools.count()
         self._answers: dict[int, dict[bytes, int]] = {}  # for each open question: paths and sizes
         self._listing = asyncio.Lock()
@@ -148,15 +151,20 @@ class SharedMemory:
             self._objects.note_made(rank, path)  # a cut drops the note of a file that is not there yet
         return is_own
 
-    async def on_bound(self, name: bytes) -> None:
-        """A process is about to bind an abstract socket. Each node's kernel would let one do so."""
-        if name not in self._bound:
-            self._bound.add(name)
-            if await self._ask_others(name):
-                self._fail(
-                    f"ranks on two nodes bind the abstract socket {readable(name.rstrip(b'@'))}, so neither would find"
-                    " it taken. Lock a file in the working directory instead, or put the rank in the socket's name."
-                )
+    async def on_bound(self, name: bytes, inode: int) -> None:
+        """A process has tried to bind an abstract socket, and awaits the result. Each node's kernel lets one do so."""
+        if inode:
+            self._bound[name] = self._still_bound(name) | {inode}
+        if await self._ask_others(name):
+            self._fail(
+                f"ranks on two nodes bind the abstract socket {readable(name.rstrip(b'@'))}, so neither would find"
+                " it taken. Lock a file in the working directory instead, or put the rank in the socket's name."
+            )
+
+    def _still_bound(self, name: bytes) -> set[int]:
+        if not (inodes := self._bound.get(name)):
+            return set()
+        return inodes.intersection(map(int, _BOUND_SOCKET.findall(Path("/proc/net/unix").read_bytes())))
 
     async def on_listed(self) -> None:
         """Brings the stand-ins up to date, before a process reads the names in /dev/shm."""
@@ -192,7 +200,7 @@ class SharedMemory:
             if change.asker == self._exchange.node and change.question in self._answers:
                 self._answers[change.question] |= change.sizes_bytes
             return
-        if change.path in self._bound:
+        if self._still_bound(change.path):
             self._exchange.flush(FoundInMemory(0, origin, change.question, {change.path: 0}))
             return
         paths = self._taken_here() if change.path == SHARED_MEMORY_DIR else [change.path]

@@ -58,7 +58,7 @@ class OutsideRequests:
         return int(self._header.epoch)
 
     async def _bind_abstract(self, request: Request) -> int:
-        await self._memory.on_bound(request.real_path)
+        await self._memory.on_bound(request.real_path, request.detail)
         return int(self._header.epoch)
 
     async def _remove_stand_in(self, _: Request) -> int:

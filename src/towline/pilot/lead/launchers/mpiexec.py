@@ -55,7 +55,7 @@ def read(request: StepRequest, words: list[str], env: Mapping[str, str], directo
     flags = Options({option: given for part in parts for option, given in part.options.items()})
     parameters = {name: value for name, value in variables.items() if "_MCA_" in name}
     refuse_variables(REFUSED_VARIABLES, {**env, **variables})
-    common = Options(defaults_of(request.launcher, job.mpi, {**env, **parameters}, flags) | common)
+    common = Options(defaults_of(request.launcher, job, {**env, **parameters}, flags) | common)
     variables |= parts[0].env if job.mpi == "openmpi5" else {}
     if job.mpi == "intel" and "directory" in parts[0].options:
         common.setdefault("every directory", parts[0].options["directory"])

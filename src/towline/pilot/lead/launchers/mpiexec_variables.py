@@ -3,8 +3,7 @@
 import re
 from collections.abc import Mapping
 
-from towline.pilot.lead.launchers.options import CannotHonour, Given, Options
-from towline.protocol.jobs import Mpi
+from towline.pilot.lead.launchers.options import Allocation, CannotHonour, Given, Options
 
 REFUSED_VARIABLES = re.compile(
     r"HYDRA_(ENV|CONFIG_FILE)|PALS_(SOFT|UMASK|CONFIGFILE|PROCINFO_FILE)"
@@ -49,9 +48,11 @@ _EVERY_SLOT = ("all", "allcores")  # values of I_MPI_PERHOST
 _GROUPS = ({"hosts", "host file"}, {"per node", "one per node", "mapping", "hardware"})
 
 
-def defaults_of(launcher: str, mpi: Mpi, env: Mapping[str, str], flags: Options) -> Options:
+def defaults_of(launcher: str, job: Allocation, env: Mapping[str, str], flags: Options) -> Options:
     """What the variables give, and the `flags` do not."""
-    is_open_mpi, found = mpi.startswith("openmpi"), Options()
+    is_open_mpi, found = job.mpi.startswith("openmpi"), Options()
+    if job.mpi == "mpich" and job.is_mpi_known:
+        env = {name: value for name, value in env.items() if not name.startswith("I_MPI_")}
     usual = {} if launcher == "aprun" else _OF_OPEN_MPI if is_open_mpi else _OF_HYDRA
     for table in (usual, _BY_NAME.get(launcher, {})):
         for option, names in table.items():

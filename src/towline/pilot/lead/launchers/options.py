@@ -44,6 +44,9 @@ class Allocation:
     step_id: int = 0  # as Slurm counts
     files: Mapping[str, bytes] = field(default_factory=dict)  # by the names that the command line gives them
     is_size_open: bool = False  # the real nodes would have as many slots as the centre's have cores
+    is_mpi_known: bool = False  # if not, "mpich" may stand for Intel's
+    asked_task_cores: int = 0  # these two as in `QueueJob`
+    asked_node_cores: int = 0
 
     def __post_init__(self) -> None:
         self.nodes = self.nodes or [QueueNode(range(self.slots))]

@@ -200,6 +200,8 @@ def _layout(options: Options, given: Options, component: int, job: Allocation) -
         if layout.cores and not per_node and (job.has_asked_for_nodes or job.slots == 1):  # it starts as many as fit
             job.require_node_size()
             layout.ranks = sum(job.nodes[node].cores // layout.cores for node in among[:most_nodes]) or 1
+            if job.asked_node_cores:
+                layout.ranks = min(layout.ranks, max(1, most_nodes) * max(1, job.asked_node_cores // layout.cores))
     layout.required = list(dict.fromkeys(listed))[: min(most_nodes, layout.ranks)]
     if job.has_asked_for_nodes:
         layout.least_nodes, layout.most_nodes = min(counts[0], layout.ranks) if "nodes" in given else 1, most_nodes

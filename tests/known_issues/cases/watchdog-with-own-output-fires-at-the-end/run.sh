@@ -4,7 +4,7 @@ cat >job.sh <<'X'
 #!/bin/bash
 #SBATCH -n 1
 touch log
-tail -f log | { while read -r line; do [[ $line == *NaN* ]] && break; done; rm -f restart; } &
+tail -f log | perl -e 'while (<>) { last if /NaN/ } unlink "restart"' >notes &
 srun sh -c 'echo fine; echo state >restart' >>log
 sleep 1
 X
