@@ -15,7 +15,8 @@ from tests.support.job_graphs import SHOW, Plain, draw_graph, expected, script_o
 from tests.support.lab import wait_until
 from towline.client import Client
 
-STALE_READ = re.compile(r"read \S+/d/\S+ as it was")
+STALE_READ = re.compile(r"read \S+/(d/\w+)\S* as it was")  # the name stands for its `.old`, `.src` and contents too
+JOB = re.compile(r"\bjob (\d+)")
 
 
 def set_up(directory, graph, *, races=True):
@@ -35,6 +36,14 @@ def in_shell(directory, script):
 
 def dependency(job, ids):
     return f"-d afterok:{':'.join(ids[each] for each in job.parents)}" if job.parents else ""
+
+
+def check_was_raced(graph, ids, reason):
+    """The reader must have had a rival for that very file. Others may fail after it, or in its place."""
+    read = STALE_READ.search(reason)
+    assert read, reason
+    reader = JOB.findall(reason[: read.start()])[-1]
+    assert read[1] not in unraced(graph, ids.index(reader)), reason
 
 
 def check_what_each_saw(directory, graph):
@@ -84,8 +93,10 @@ def test_through_the_stand_ins(me, sh, seed, races):  # noqa: F811
         assert states == ["COMPLETED"] * len(ids), sh("grep ^towline: seen*")
         assert in_shell(me.cwd, SHOW) == expected(graph, range(len(graph)))
         return
-    reasons = sh("grep -h ^towline: seen* || true; sed -i /^towline:/d seen*").splitlines()
-    assert len(reasons) == len(ids) - states.count("COMPLETED") and all(map(STALE_READ.search, reasons)), reasons
+    reasons = sh("grep -H ^towline: seen* || true; sed -i /^towline:/d seen*").splitlines()
+    assert len(reasons) == len(ids) - states.count("COMPLETED"), reasons
+    for reason in reasons:
+        check_was_raced(graph, ids, reason)
     check_what_each_saw(me.cwd, graph)
 
 
@@ -95,11 +106,15 @@ def test_from_inside_a_job_under_run(me, seed, races):  # noqa: F811
     set_up(me.cwd, graph := draw_graph(seed + 20_000, has_user=False), races=races)
     ids = [f"$id{number}" for number in range(len(graph))]
     calls = (f"id{n}=$(sbatch --parsable {dependency(job, ids)} job{n})\n" for n, job in enumerate(graph))
-    (me.cwd / "all").write_text("#!/bin/sh\n#SBATCH -n 1\n" + "".join(calls))
+    (me.cwd / "all").write_text("#!/bin/sh\n#SBATCH -n 1\n" + "".join(calls) + f"echo {' '.join(ids)} >aliases\n")
     if not races:
         me("run", "all")
         assert in_shell(me.cwd, SHOW) == expected(graph, range(len(graph)))
         return
     done = subprocess.run([TOWLINE, "run", "all"], cwd=me.cwd, env=me.env, input="", capture_output=True, text=True)
     assert done.returncode == bool(STALE_READ.search(done.stderr)) and " failed" not in done.stderr, done.stderr
+    with Client(me.home) as client:
+        ids = [client.wait([alias])[0].id for alias in (me.cwd / "aliases").read_text().split()]
+    for reason in filter(STALE_READ.search, done.stderr.splitlines()):
+        check_was_raced(graph, ids, reason)
     check_what_each_saw(me.cwd, graph)

@@ -106,6 +106,20 @@ def test_two_jobs_make_the_same_change(jobs, script, second):
     assert sorted(jobs.outcome(job)[0] for job in ids) == ["COMPLETED", second]
 
 
+@pytest.mark.parametrize(
+    ("start", "state"),
+    [
+        ("[ -f log ] || touch log; echo ---- >>log", "COMPLETED"),
+        ("[ -f $PWD/log ] || [ -f ./log ] || { sleep 1; touch m1/../log; }; echo ---- >>log", "COMPLETED"),
+        ("[ -f log ] || echo head >>log; touch log m1/log", "FAILED"),
+    ],
+)
+def test_equal_first_lines_are_no_head_if_the_file_was_made_by_touch(jobs, start, state):
+    second = jobs.submit(f"{GATE}; {start}; echo two >>log")
+    assert jobs.outcome(jobs.submit(f"{start}; echo one >>log")) == ("COMPLETED", "")
+    assert jobs.outcome(jobs.let_end(second))[0] == state
+
+
 def test_a_later_leg_misses_a_file_that_was_made_during_the_first(jobs):
     first = jobs.submit(f'{GATE}; sbatch -o second --wrap "[ ! -e STOP ]"')
     jobs.sh("touch STOP")

@@ -127,8 +127,10 @@ class Replica:
         records = without_short_lived(self.file_table.take_records(), self.file_table, self.unlinked_fd)
         changes, any_untimed = changes_from(records, self.slots, self.mapped_elsewhere)
         self.uses.note_reads(records)
+        touched = self.uses.touched_while_empty(records)
         self.take(changes, show=any_untimed)
         self.uses.note_looks(records)
+        self.uses.forget_looks_for(touched)
         for record in records:
             if record[0] == NOT_FOUND | TIMED:
                 self.cleared.note(record[1], record[7])
