@@ -17,6 +17,7 @@ the user's directory (`client/late_inputs.py`) and with other jobs' writes (`cli
 | Judge against the directory alone | Not built. It lacks the jobs that are not back, and cannot fail a writer whose reader was reported. |
 | A record for each job in the ledger | Not built. Each member would read all others' records. SQLite indexes them by path. |
 | Fail every vain look before an append to a table that a rival has begun | Not built, since Fortran's `open` looks first. It fails only if both began with the same line, as when each writes the head. |
+| Forget a look that the job answers with `touch` | Chosen later, since [equal first lines failed sound members](bugs/equal-first-lines-fail-appenders.md). It lets [a head that follows such a `touch`](bugs/head-after-touch-comes-twice.md) come twice. |
 
 **A wrong guess.** `sbatch --wrap 'cat obs'; echo new >obs` seemed to escape the new check. On a loaded machine the job had read the file 0.1 to
 0.5 s before `sbatch` returned, so it had used no stale version. The tests therefore hold the job back.

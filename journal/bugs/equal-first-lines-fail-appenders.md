@@ -1,20 +1,21 @@
 # Members append to a new log, and read `FAILED` if their first lines are equal
 
-**Open.** `tests/known_issues/cases/equal-first-lines-fail-appenders/` shows it.
+Found by a model that tried to break the fixes. It came with [the verdict on stale versions](../stale-versions.md).
 
-Kind: failure
-Rank: 2
-Area: Chains
-Promise: W1, W8; `docs/workflows.md`, "It appended to a file that others appended to: `COMPLETED`"
-Trigger: Each member runs `[ -f log ] || touch log`, and appends a rule and its own line.
-Expected: All complete. The log is just what one shared directory would hold.
-Got: All but the first are `FAILED`: "it looked for log and did not find it".
-Cause: `_Versions.differ` in `client/rivals.py` takes any equal first line for a table's head. `journal/stale-versions.md` chose that, and the manual does not give the rule.
-Repeats: 3 of 3
-Control: Passes if the first lines differ.
-Avoid: Make the log before you submit.
-Made by: 3a4d901b
-Found by: a model that tried to break the fixes
+**How it showed.** Each member ran `[ -f log ] || touch log`, and appended a rule and its own line. All but the first read `FAILED`,
+though the log was just what one shared directory would hold.
 
-The records of `[ -f log ] || touch log; echo ---- >>log` and of `[ -f log ] || echo head >>log` are the same: a vain look, and an equal first
-line. Letting the first pass would double the second's head in silence, so the rule stays until the two can be told apart.
+**Cause.** After a vain look, any equal first line was taken for a table's head that the job wrote only because it had not found the file.
+
+**Fix.** A job that touches a new file while it is empty forgets its recent looks for that path (`pilot/files/replica/uses.py`).
+A job that answers the look by writing the head still fails, and is now told that making the file first is a remedy.
+
+**Other options.** Without the rule on first lines, every `[ -e table ] || echo head >>table` would give two heads in silence. No rule can be
+exact: a job makes the same calls whether or not its first line depends on the look. So jobs still fail if they look, use no `touch`, and
+begin with the same line in any case, as a Fortran program's banner does.
+
+**Cost.** [A head that is written only together with the `touch`](head-after-touch-comes-twice.md) comes twice, as it did in `1d6c495b`.
+
+**Test.** `tests/end_to_end/test_rivals.py`: `test_equal_first_lines_are_no_head_if_the_file_was_made_by_touch`.
+
+**For users.** If unordered jobs append to one file and all begin with the same line, make that file before you submit them.

@@ -7,7 +7,7 @@ Found by a model that tried to break the fixes.
 **Cause.** Moving a folder leaves its files' change times alone.
 
 **Fix.** Such a file is dated by the folders above it, if it looks different or the newest of those has a change time that no entry
-explains. It is then compared.
+explains. It is then compared. If the stores do not answer, the next poll tries again.
 
 **Other options.** Going only by the file's size and time missed the case, whose two versions have one size and are written together.
 

@@ -6,10 +6,12 @@ import pytest
 
 from tests.client.played import played
 from tests.client.test_marks import fetch, status_of
+from towline.client.fetching.contents import Contents
 from towline.client.job_uses import JobUses
 from towline.client.rivals import Rivals
 from towline.protocol.jobs import Stored
 from towline.store.api import StoreError
+from towline.store.tree import File
 from towline.store.tree_content import StoredContent
 from towline.store.tree_namespace import Namespace
 
@@ -41,3 +43,17 @@ async def test_a_removed_jobs_version_is_compared_where_it_has_come_back(top, mo
     await fetch(jobs[0])
     monkeypatch.setattr(StoredContent, "are_equal", are_lost)
     assert bool(await finding_on_last(*jobs)) == (text == "else")
+
+
+async def test_an_outage_of_the_stores_is_no_difference(tmp_path, monkeypatch):
+    async def compare(*_):
+        raise StoreError("no copy", code)
+
+    monkeypatch.setattr(Contents, "_common_bytes", compare)
+    (path := tmp_path / "obs").write_text("old")
+    arguments = bytes(path), path.stat(), File(b"obs", mtime_ns=path.stat().st_mtime_ns, size_bytes=3)
+    code = "lost"
+    assert await Contents([]).holds(*arguments)
+    code = "unreachable"
+    with pytest.raises(StoreError):
+        await Contents([]).holds(*arguments)

@@ -41,3 +41,24 @@ def test_a_swapped_folder_and_an_edit_of_a_fetched_file_are_the_users_changes(jo
     reader = jobs.sh(f"cd m1; sbatch --parsable -o ../m1/log --wrap '{GATE}; cat data/wind'; {change}")
     assert jobs.outcome(jobs.let_end(reader))[0] == "FAILED"
     assert "/data/wind as it was at its submission" in jobs.sh("cat m1/log")
+
+
+def test_a_touch_does_not_make_a_polled_file_the_users(jobs):
+    first = jobs.submit("echo 1 >>obs")
+    third = after(jobs, second := after(jobs, first, f"{GATE}; echo 2 >>obs"), "cat obs")
+    jobs.outcome(first), jobs.sh("touch obs"), jobs.let_end(second)
+    assert jobs.outcome(jobs.await_end(third)) == ("COMPLETED", "")
+
+
+@pytest.mark.parametrize(("change", "status"), [("chmod -R g+w .", 0), ("rm obs; echo again >obs", 1)])
+def test_a_new_mode_does_not_put_back_what_a_leg_has_removed(jobs, change, status):
+    second = after(jobs, first := jobs.submit("rm obs"), f"{GATE}; test -e obs")
+    jobs.await_end(first), jobs.sh(change)
+    jobs.towline("wait", jobs.let_end(second), status=status)
+
+
+def test_a_polled_file_that_the_next_leg_has_removed_is_not_missed(jobs):
+    second = after(jobs, first := jobs.submit("touch flag"), "rm flag")
+    third = after(jobs, second, f"{GATE}; test -e flag")
+    jobs.await_end(second), jobs.outcome(first)
+    assert jobs.outcome(jobs.let_end(third)) == ("COMPLETED", "")

@@ -15,7 +15,7 @@ from pathlib import Path
 
 from towline.client.deliveries import may_be_delivered
 from towline.client.fetching.contents import Contents
-from towline.client.fetching.record import FetchedPaths, is_as, load_record, written_by_runs
+from towline.client.fetching.record import FetchedPaths, Written, is_as, load_record, written_by_runs
 from towline.client.job_uses import JobUses
 from towline.client.rivals import Rivals
 from towline.client.session import Session
@@ -26,7 +26,7 @@ from towline.protocol.jobs import ENDED, JobStatus
 from towline.store.api import StoreError
 from towline.store.looks import SHAPE, shapes_of
 from towline.store.times import mtime_of
-from towline.store.tree import SOUGHT_NAME_BYTES, WAS_PUT, File, is_within, parents_of
+from towline.store.tree import SOUGHT_NAME_BYTES, WAS_PUT, File, History, Symlink, is_within, parents_of
 from towline.store.tree_namespace import shown
 
 _MOST_DIRECTORIES = 10_000
@@ -56,10 +56,13 @@ class _UsersFiles:
         self._top, self._record = os.path.realpath(os.fsencode(top)), functools.cache(load_record)
         self._retired = functools.cache(written_by_runs)
 
+    def brought(self, path: bytes, jobs: Collection[str]) -> list[Written]:
+        """What a poll or a `run` has written there for one of these jobs. Those retire their records."""
+        entries = filter(None, (self._retired(each).get(path) for each in {self._top, *parents_of(path)}))
+        return [each for each in entries if each.job.partition(" ")[0] in jobs]
+
     def is_from(self, path: bytes, status: os.stat_result, jobs: Collection[str]) -> bool:
-        """Whether it is as a poll or a `run` has left it for one of these jobs. Those retire their records."""
-        entries = filter(None, (self._retired(each).get(path) for each in (self._top, *parents_of(path))))
-        return any(each.mtime_ns == mtime_of(status) and each.job.partition(" ")[0] in jobs for each in entries)
+        return any(each.mtime_ns == mtime_of(status) for each in self.brought(path, jobs))
 
     def has(self, path: bytes) -> bool:
         """Whether no fetch has made what lies there, or it has been changed since."""
@@ -139,7 +142,7 @@ def _missed_by(uses: JobUses, since_ns: int, late: Callable[[], Collection[str]]
     for path in (uses.before.resolve(os.fsencode(path)) for path in late()) if is_vague else ():
         times_ns = [looks.get(key, 0) for key in (path, *shapes_of(path))]
         looks[path] = max(by_name.get(os.path.basename(path)[:SOUGHT_NAME_BYTES], 0), *times_ns)
-    users = _UsersFiles(uses.job.input_path)
+    users, had = _UsersFiles(uses.job.input_path), set(map(str, uses.inputs.had))
     return [
         Path(os.fsdecode(path))
         for path, at_ns in sorted(looks.items())
@@ -147,8 +150,16 @@ def _missed_by(uses: JobUses, since_ns: int, late: Callable[[], Collection[str]]
         and (status := _status_of(path))
         and max(since_ns, uses.replaced_ns(path)) <= status.st_ctime_ns <= at_ns < WAS_PUT
         and users.has(path)
+        and not (users.is_from(path, status, had) or _awaits_removal(path, status, uses.inputs.history.get(path)))
         and not may_be_delivered(os.fsdecode(path), uses.job.deliveries)
     ]
+
+
+def _awaits_removal(path: bytes, status: os.stat_result, history: History | None) -> bool:
+    """Whether this may be the very thing that an earlier job has removed. Nothing shows that a folder is another."""
+    if history and isinstance(base := history.base, File | Symlink):
+        return is_as(base, base.mtime_ns, status, path)
+    return history is not None and stat.S_ISDIR(status.st_mode)
 
 
 def _last_changed_folder(path: bytes, top: bytes) -> os.stat_result | None:
@@ -200,15 +211,15 @@ async def _users_change(session: Session, uses: JobUses, since_ns: int) -> str:
         return f"looked for {shown(bytes(missed))} {_MADE_LATE}"
     assert uses.job.inputs
     contents = Contents([session.store.reader(uses.job.inputs.sites)])
+    users, had = _UsersFiles(uses.job.input_path), set(map(str, uses.inputs.had))
     for path in await asyncio.to_thread(_touched_before_read, uses, since_ns):
         read, status = uses.before.entries[path], _status_of(real := os.path.realpath(path))
-        # An earlier job may have changed what the user submitted, and has not changed since.
-        history = uses.inputs.history.get(path)
-        base = history and history.base
-        is_as_sent = status and isinstance(base, File) and is_as(base, base.mtime_ns, status, real)
-        for version in (read, base) if is_as_sent or (history and history.writes[0].is_append) else (read,):
-            has_size = status and isinstance(version, File) and status.st_size == version.size_bytes
-            if has_size and isinstance(version, File) and await contents.begins_with(real, version):
+        # The directory may hold an older version, which jobs that this one has had went on to change.
+        versions = [read, *(each.entry for each in users.brought(path, had) if not each.is_merged)]
+        if status and (history := uses.inputs.history.get(path)) and isinstance(base := history.base, File):
+            versions += [base] * (history.writes[0].is_append or is_as(base, base.mtime_ns, status, real))
+        for version in versions:
+            if status and isinstance(version, File) and await contents.holds(real, status, version):
                 break
         else:
             return f"read {shown(path)} {_CHANGED_LATE}"

@@ -269,4 +269,6 @@ def _describe(found: Named | None, change: _Change, writer: int) -> str:
         what = f"read {shown(change.path)} as it was before job {writer} {'changed' if change.new else 'removed'} it"
     else:
         what = f"looked for {shown(change.path)} and did not find it, though job {writer} had made it by then"
+    if change.is_append and not found:
+        return f"{what}. Each job works on a copy of the directory. {_ADVICE}, or make the file before you submit"
     return f"{what}. Each job works on a copy of the directory. {_ADVICE}"

@@ -70,6 +70,15 @@ class Contents:
             return await self._common_bytes(real, file) == file.size_bytes
         return False
 
+    async def holds(self, real: bytes, status: os.stat_result, file: File) -> bool:
+        """Whether the file here is that version. If they can never be compared, their sizes and times decide."""
+        try:
+            return status.st_size == file.size_bytes and await self._common_bytes(real, file) == file.size_bytes
+        except (OSError, StoreError) as error:
+            if isinstance(error, StoreError) and error.code not in ("lost", "moved"):
+                raise
+            return is_as(file, file.mtime_ns, status, real)
+
     async def still_has(self, file: File, pieces: list[Piece]) -> bool:
         """Whether this stored version has the lines that an earlier one had."""
         for piece in pieces:
