@@ -19,4 +19,17 @@ Reading each copy back does not show here, where the link is slower than the dis
 
 The file calls repeat on the same names, so they do not show the new cost of a first read or a vain look. By reading, that is one to five system calls, once for each name.
 
+Messages were timed in the same way at `0dd8ccb0`, after the carrier's fixes, with `messages.py node site --repeats 1 --no-stock`.
+
+| What | `1d6c495b` | `0dd8ccb0` |
+|---|---|---|
+| 8 B on one node | 0.38, 0.58, 0.39 µs | 0.62, 0.60, 0.57 µs |
+| 4 MB on one node | 670, 664, 174 µs | 681, 169, 654 µs |
+| 8 B within a site | 10.9, 10.4, 11.1 µs | 10.4, 8.2, 10.3 µs |
+| 4 MB within a site | 2094, 3396, 2771 µs | 2692, 2817, 1909 µs |
+| A step of 300 reductions | 15.3, 10.4, 12.3 ms | 11.6, 10.9, 11.5 ms |
+
+The short message on one node is slower in every pair. The figures for one node fall into two groups under either commit, perhaps by where the ranks' cores
+lie, so three runs cannot tell whether that is a cost.
+
 Costs in room and availability stand under "Cost" in each bug's file.

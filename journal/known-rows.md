@@ -74,7 +74,7 @@ These tables give each row's outcome. A link leads to the bug's own file. An ope
 | B20 | A launcher with no stand-in is not found, and the script completes without its model. | No bug: the script does the same under any queue that lacks that launcher. |
 | B21 | `wait` and `fetch` exit 0 for a job that missed a late input. | Fixed: [late-forcing-file-reads-as-absent](bugs/late-forcing-file-reads-as-absent.md). |
 | B22 | A checkpoint counts with a damaged chunk at its second site. | For new chunks, fixed: [copy-counts-before-it-is-read-back](bugs/copy-counts-before-it-is-read-back.md). Rot in a reused chunk is a [stated limit](../docs/storage.md#what-is-checked). |
-| B23 | A rerun, or a job that a script submits, is acknowledged without counting its dataset's copies again. | It shows: a rerun was acknowledged with one copy, and completed. With none it was acknowledged, and failed with the file's name. A [stated limit](../docs/promises.md#datasets). |
+| B23 | A rerun, or a job that a script submits, is acknowledged without counting its dataset's copies again. | It shows: a rerun was acknowledged with one copy, and completed. With none it was acknowledged, and failed with the file's name. It is a [stated limit](../docs/promises.md#datasets) for a rerun, and a broken promise for a job that a script submits. |
 | B24 | After a store is wiped, archived jobs' data has one copy until a whole audit ends, which with 83,000 roots was never seen. | Not tried. |
 | B25 | A cut that a node took by itself is forgotten when two servers restart. | Fixed: [self-saved-cut-is-forgotten-at-a-restart](bugs/self-saved-cut-is-forgotten-at-a-restart.md). |
 | B26 | Revoking a `local` site's agent loses unsaved work, and `down` names the wrong cause. | No loss: the nodes saved the job by themselves. At the release `down` waited 100 s and gave a false warning, which has no test and was not tried again. |
@@ -123,7 +123,7 @@ These tables give each row's outcome. A link leads to the bug's own file. An ope
 | C5 | `add-site --via --daemons batch` had not returned after nine minutes. | It did not show: with a real sshd and Slurm, the command took 44 s, and a job then ran. |
 | C6 | cron on another host could start a site during a backup. | Fixed: [backup-is-not-still-at-batch-site](bugs/backup-is-not-still-at-batch-site.md). |
 | C7 | Nothing keeps a second server off a store's `path`. | Fixed: [two-stores-share-one-path](bugs/two-stores-share-one-path.md). |
-| C8 | A counted checkpoint was whole at one site only, in a campaign of faults. | No bug, by reading: a job drops its checkpoints once its output counts, though it reads as running until it has delivered. The checker's excuse is [narrowed to that](excuses-in-fault-tests.md). The seed was not run again. |
+| C8 | A counted checkpoint was whole at one site only, in a campaign of faults. | No loss, by reading, though the manual says that a job keeps its newest checkpoint until it has ended. A job drops its checkpoints once its output counts, though it reads as running until it has delivered. The checker's excuse is [narrowed to that](excuses-in-fault-tests.md). The seed was not run again. |
 | C9 | In that campaign, four legs' last `hist.index` was "never delivered". | No bug, by [that run's record](final-promise-check.md): the watch began after the next leg had replaced the file, with the right bytes. The seed was not run again. |
 | C10 | Three members lost both copies of a dataset's file, and only one failed for it. | No bug. With both copies changed under three real jobs, the one that had read the file before got the old bytes again, the one that never read it completed, and the one that read it first then failed with its name. |
 | C11 | A delivery on three sites restarted seven times at one site. | It did not show, with 800 MB through quotas of 150 MB on three sites. |

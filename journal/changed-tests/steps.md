@@ -6,3 +6,5 @@ dies of SIGPIPE, and the expected output is the same. `tests/pilot/test_step_end
 
 The random scripts of `tests/pilot/test_random_scripts.py` each gain two steps, one with a reader that leaves and one with renamed logs. Their other
 lines are the same for each seed.
+
+A model that did not write the newest of these changes found them as strict.
