@@ -1,5 +1,6 @@
 """Real shells trace scripts that handle the success text. Only what a command prints may count."""
 
+import re
 import shutil
 import subprocess
 
@@ -107,3 +108,8 @@ def test_no_argument_holds_a_text_that_is_only_printed(start):
     traced = trace_pattern(TEXT, [f'{start}\ntest -n "$1" && echo "test $1 {TEXT}"'], {})
     assert holds_words([b"test 1 NORMAL END\n"], TEXT, traced)
     assert not holds_words([b"echo test 1 NORMAL END\n"], TEXT, traced)
+
+
+def test_a_message_that_is_also_noted_in_a_file_is_no_trace_if_nothing_traces():
+    script = 'echo "$CASE NORMAL END" >>status\necho "+++ $CASE NORMAL END +++"\n'
+    assert not re.search(trace_pattern("NORMAL END", [script], {}), "+++ gyre ")

@@ -28,6 +28,7 @@ _RUNS_FILE = re.compile(r"(?<![\w.])(?:(?:ba|da|k|z|t?c)?sh|source|\.)(?: +-\w+)
 _RUNS_INPUT = re.compile(r"\| *(\S*/)?(ba|da|k|z|t?c)?sh\b")
 _PRINTS = re.compile(r"\b(echo|printf)\s")
 _TO_FILE = re.compile(r">(?!&| */dev/)")
+_MAY_TRACE = re.compile(r"(?<![\w-])-[a-zA-Z]*x|:--[a-zA-Z]*x|xtrace")
 _MOST_NESTED = 4
 # With any of these a trace has no prompt.
 _WITHOUT_PROMPT = re.compile(
@@ -46,7 +47,8 @@ def trace_pattern(text: str, scripts: Collection[str], env: Mapping[str, str]) -
     values = {"$PS4" * bool(adds) + value for each in scripts for adds, value in _SETS_PROMPT.findall(each)}
     prompts = [_USUAL_PROMPT, *map(_prompt, sorted(values | ({env["PS4"]} if "PS4" in env else set())))]
     # What a script writes may be code or a message. A message begins with its first word, and a trace with a prompt.
-    written = [command for each in scripts for part in _written(each) for command in _commands(part)]
+    may_trace = any(_MAY_TRACE.search(each) or _WITHOUT_PROMPT.search(each) for each in (*scripts, *env.values()))
+    written = [command for each in scripts if may_trace for part in _written(each) for command in _commands(part)]
     visible = [each for each in prompts if not re.fullmatch(each, "")]
     patterns = _after(visible, _any_start(text, commands + _with_nested(written), names)) if written else []
     if not any(map(_WITHOUT_PROMPT.search, scripts)):
