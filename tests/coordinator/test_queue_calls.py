@@ -114,3 +114,14 @@ def test_a_job_with_afterany_says_that_it_waits_for_an_end(scene):
     spec = replace(scene.users[0].specs[0], needs=["1"], queue=QueueJob(queue="slurm", follows={"1": "any"}))
     [job] = scene.ask(api.Submit(key="any", specs=[spec], uploaded_to="a"), Identity("user", scene.record("1").user))
     assert scene.status(job).reason == "it waits for job 1 to end"
+
+
+def test_a_rerun_is_refused_that_would_need_a_leg_which_is_left_out(scene):
+    call(scene, after="1")
+    run_caller(scene)
+    user, spec = Identity("user", scene.record("2").user), replace(scene.users[0].specs[0], needs=["3"])
+    [job] = scene.ask(api.Submit(key="follower", specs=[spec], uploaded_to="a"), user)
+    scene.ask(api.Cancel(ids=["3"]))
+    scene.until(lambda: scene.status(job).state == "failed", step_s=0.5)
+    with pytest.raises(Refusal, match="Rerun the others without job 4"):
+        scene.ask(api.Rerun(key="again", ids=["2", "3", job]), user)

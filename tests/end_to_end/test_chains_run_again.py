@@ -140,3 +140,25 @@ def test_singleton_keeps_the_chains_of_members_with_templates_apart(me):
             job = printed(me, job)[-1]
         me("wait", job)
         assert printed(me, job) == [f"member{member}"] * 3
+
+
+def test_singleton_lets_the_jobs_of_members_with_templates_take_turns(me, tmp_path):
+    (shared := tmp_path / "turns").mkdir()
+    (me.cwd / "namelist").write_text("member{member}\n")
+    scripts(me, tally=f"echo in >>{shared}/log; sleep 3; echo out >>{shared}/log; exit 1")
+    scripts(me, model="sbatch --parsable -d singleton tally")
+    options = "--array", "1-2", "--template", "namelist", "--env", f"TOWLINE_WRITABLE={shared}"
+    for job in me("submit", *options, "model").stdout.split():
+        me("wait", job), me("wait", printed(me, job)[-1], status=1)
+    assert (shared / "log").read_text().split() == ["in", "out"] * 2
+
+
+def test_side_jobs_rows_all_come_back_to_a_table_that_was_put(me, tmp_path):
+    scripts(me, one=f"echo began; {WAIT}; sbatch --parsable post 1; sbatch --parsable post 2", post="echo $1 >>table")
+    (me.cwd / "table").write_text("haed\n")
+    began(me, one := me("submit", "one").stdout.strip())
+    (me.cwd / "table").write_text("head\n")
+    me("put", one, "table"), open_gate(me, tmp_path, one), me("wait", one)
+    for job in (one, *printed(me, one)[-2:]):
+        me("wait", job), me("fetch", job, ".")
+    assert [path.read_text() for path in me.cwd.glob("table*")] == ["head\n1\n2\n"]

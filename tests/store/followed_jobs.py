@@ -38,7 +38,8 @@ class Queue:
         if after or submitter:
             own = self._left_by(submitter) if submitter else Tracked(inputs, run.submitted_ns, run.received)
             for giver in (*after, *beside):
-                self._finish(Merge(own, self._left_by(giver), giver.run, is_named=giver in after).run())
+                tries = {job: self._left_by(self.jobs[job - 1]) for job in giver.run.earlier_tries}
+                self._finish(Merge(own, self._left_by(giver), giver.run, is_named=giver in after, tries=tries).run())
             own.forget_oldest({each.run.job for each in (submitter, *after) if each})
             inputs = trees.decode_tree(trees.encode_tree(own.to_inputs()))
         result = self.tree_of(self.plain_of(inputs).apply(changes), inputs.paths)

@@ -306,3 +306,33 @@ def test_a_table_that_began_empty_loses_no_row_in_silence(queue, text):
             queue.submit(after=[one])
     else:
         assert queue.submit(after=[one]).read(TABLE) == ["row"]
+
+
+def rerun_after_fetch(queue, *first_changes):
+    start = queue.plain_of(queue.submit().inputs)
+    first, other = queue.submit(*first_changes), queue.submit(row := ("append", TABLE, "other"))
+    queue.bring_back(first, *first_changes), queue.bring_back(other, row)
+    fetched, queue.directory = queue.directory, start
+    again = queue.submit(("append", TABLE, "good"), ("append", "d/a", "good"), earlier_tries=[first.run.job])
+    queue.directory, again.run.received = fetched, first.run.received
+    return again
+
+
+def test_fetched_rows_stay_beside_a_reruns_if_its_first_try_wrote_none(queue):
+    last = queue.submit(after=[rerun_after_fetch(queue, ("append", "d/a", "NaN"))])
+    assert (last.read(TABLE), last.read("d/a")) == (["first", "other", "good"], ["first", "good"])
+
+
+def test_fetched_rows_among_those_of_a_first_try_are_not_dropped_in_silence(queue):
+    with pytest.raises(Refusal, match="those of its earlier try"):
+        queue.submit(after=[rerun_after_fetch(queue, ("append", TABLE, "NaN"))])
+
+
+@pytest.mark.parametrize("is_passed_on", [False, True])
+def test_a_late_side_job_does_not_undo_a_later_leg(queue, is_passed_on):
+    one = queue.submit(("rewrite", "d/a", "raw1"))
+    two = queue.submit(("rewrite", "d/a", "raw2"), submitter=one)
+    quick = queue.submit(("rewrite", "d/a", "packed2"), submitter=two)
+    slow = queue.submit(("rewrite", "d/a", "packed1"), submitter=one)
+    three = queue.submit(submitter=two, beside=[quick] * is_passed_on)
+    assert queue.submit(submitter=three, beside=[quick, slow]).read("d/a") == ["packed2"]

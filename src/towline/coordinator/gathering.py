@@ -29,7 +29,7 @@ from towline.store.api import Reader, StoreError
 from towline.store.client import StoreClient
 from towline.store.tree import File, SubmitterPaths, Tree, put_tree, read_tree
 from towline.store.tree_content import StoredContent
-from towline.store.tree_follow import Comparing, Merge, folders_lacked, refuse_if_named
+from towline.store.tree_follow import Comparing, Merge, fetched_tries, folders_lacked, refuse_if_named
 from towline.store.tree_history import Tracked
 from towline.store.tree_join import Join, Output
 from towline.store.tree_namespace import Namespace
@@ -113,7 +113,10 @@ async def _follow(store: StoreClient, order: GatherInputs, content: StoredConten
         some = jobs[start : start + _OUTPUTS_AHEAD]
         others = await together(_read_followed(store, each, own.files.directory) for each in some)
         for job, other in zip(some, others, strict=True):
-            merge, are_equal = Merge(own, other, job.run, is_named=job.is_named, followed=followed).run(), None
+            fetched = (each for each in job.tries if each.run.job in fetched_tries(own, job.run))
+            tries = {each.run.job: await _read_followed(store, each, own.files.directory) for each in fetched}
+            merge = Merge(own, other, job.run, is_named=job.is_named, followed=followed, tries=tries).run()
+            are_equal = None
             while files := await asyncio.to_thread(_next_to_compare, merge, are_equal):
                 are_equal = await content.are_equal(*files)
             if other.files.paths and other.files.paths.written:

@@ -90,6 +90,7 @@ class QueueJob(Record, omit_defaults=True):
     shared_id: SharedId | None = None
     # Those of `JobSpec.needs` that a dependency names. As on a shared file system, the job finds what they changed.
     follows: dict[JobId, Ending] = {}
+    only_after: list[JobId] = []  # those of `JobSpec.needs` that need only end, and give it nothing
     # The members of each array that `afternotok` names. In `follows` any ending will do for them.
     one_must_fail: list[list[JobId]] = []
     # For a job with a dependency: what the submitted directory, and each folder of `--writes`, has had from other jobs.

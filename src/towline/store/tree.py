@@ -123,6 +123,7 @@ class History(msgspec.Struct, array_like=True):
     first: int = 0  # that writer
     since_ns: int = 0  # when the user's directory had `base`. 0 if that is not known, or it was a filled template
     is_log: bool = False  # a script's output or errors go there
+    leg: int | None = None  # if a side job's version has replaced a leg's, that leg
 
 
 class Lineage(msgspec.Struct, omit_defaults=True):

@@ -15,7 +15,7 @@ No content is copied. Where two files must be compared, the merge yields them, a
 """
 
 import re
-from collections.abc import Collection, Generator, Iterable, Sequence
+from collections.abc import Collection, Generator, Iterable, Mapping, Sequence
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -65,9 +65,12 @@ class _Had:
     def has_more_than(self, other: "_Had") -> bool:
         """Whether a job that the other knows nothing of has come back here, so that a change need not be the user's."""
         if other not in self._has_more:
-            spans = (span for each in self._receipts for span in (*each.whole, *each.without_removals))
-            self._has_more[other] = not all(other.has(job) for first, last in spans for job in range(first, last + 1))
+            self._has_more[other] = self.has_fetched_besides((), other)
         return self._has_more[other]
+
+    def has_fetched_besides(self, jobs: Collection[int], other: "_Had") -> bool:
+        spans = (span for each in self._receipts for span in (*each.whole, *each.without_removals))
+        return not all(job in jobs or other.has(job) for first, last in spans for job in range(first, last + 1))
 
     def doubts(self, job: int) -> list[bool]:
         """For each receipt, whether it cannot tell."""
@@ -96,13 +99,21 @@ class _Parts:
 
 class Merge:
     def __init__(
-        self, own: Tracked, other: Tracked, giver: Run, *, is_named: bool = True, followed: Collection[int] = ()
+        self,
+        own: Tracked,
+        other: Tracked,
+        giver: Run,
+        *,
+        is_named: bool = True,
+        followed: Collection[int] = (),
+        tries: Mapping[int, Tracked] | None = None,
     ) -> None:
         """Changes only `own`. A giver that nobody has named stops no job: in a clash, `own` keeps what it has.
 
-        `followed` are all the jobs that `own` is being merged with.
+        `followed` are all the jobs that `own` is being merged with. `tries` are what those of `fetched_tries` have
+        left, as far as that is still stored.
         """
-        self._followed = followed
+        self._followed, self._tries = followed, tries or {}
         self._own, self._other, self._giver, self._is_named = own, other, giver, is_named
         self._ours, self._theirs = _Parts(own, other.lineage.forgotten), _Parts(other, own.lineage.forgotten)
         self._delivered = Patterns(giver.delivered)
@@ -142,10 +153,13 @@ class Merge:
         mine, here = own.history.get(path), own.at(path)
         if not (mine or own.files.travels(path)):  # it is only passed on
             return self._put(path, there, theirs)
-        tries = self._replaced_tries(news, mine, had)
+        tries = self._replaced_tries(path, news, mine, had)
         if tries and news[0].is_append and self._drop_lines_of(tries, path, theirs):
             mine, here, tries = own.history[path], own.at(path), set()
         users = (mine.base if mine.writes[0].is_append else None) if mine else here
+        is_shared = tries and isinstance(users, File) and self._may_hold_others_lines(path, users, theirs, tries)
+        if is_shared and news[0].is_append:
+            raise self._in_doubt(path, news[0], "which lines of yours are those of its earlier try")
         if keeps_mode := self._has_users_mode(users, theirs, news) and not tries:
             news = [replace(write, mode=-1) for write in news]
         if isinstance(there, File) and news[0].is_append and not tries:
@@ -164,16 +178,36 @@ class Merge:
             there = replace(there, mode=users.mode)
         if isinstance(there, File) and (mode := mode_after(rivals, there.mode)) != there.mode:
             there = replace(there, mode=mode)
+        if mine and not self._is_named:
+            legs = (each.job for each in reversed(mine.writes) if each.job not in own.lineage.side_jobs)
+            theirs = replace(theirs, leg=next(legs, mine.leg))
         self._put(path, there, theirs)
 
-    def _replaced_tries(self, news: list[Write], mine: History | None, had: _Had) -> set[int]:
+    def _replaced_tries(self, path: bytes, news: list[Write], mine: History | None, had: _Had) -> set[int]:
         """Those of the writers' earlier tries that may have written here. A parent that is followed too is no such."""
         own, theirs = self._own, self._other.lineage
         tries = {job for write in news for job in theirs.tries.get(write.job, ()) if had.has(job)}
         parents = {job for write in news for job in theirs.parents.get(write.job, ())}
         tries -= {job for job in parents if job in own.had or job in self._followed}
         writers = {write.job for write in mine.writes} if mine and tries else set()
-        return {job for job in tries if writers & {job, FORGOTTEN} or had.has_fetched(job)}
+        fetched = {job for job in tries if had.has_fetched(job) and self._may_have_written(job, path)}
+        return fetched | {job for job in tries if writers & {job, FORGOTTEN}}
+
+    def _may_have_written(self, job: int, path: bytes) -> bool:
+        if not (left := self._tries.get(job)):
+            return True
+        return path in left.history and any(write.job == job for write in left.history[path].writes)
+
+    def _may_hold_others_lines(self, path: bytes, users: File, theirs: History, tries: set[int]) -> bool:
+        """Besides those of the fetched `tries`. Nothing tells them apart, and the rerun's version lacks them."""
+        if theirs.is_log or KNOWN_CACHE.fullmatch(shown(path)):
+            return False
+        known = (theirs.base, self._other.at(path), *(left.at(path) for left in self._tries.values()))
+        if any(isinstance(each, File) and look_of(replace(each, mode=users.mode)) == look_of(users) for each in known):
+            return False
+        all_tries = tries.union(*(self._other.lineage.tries.get(write.job, ()) for write in theirs.writes))
+        had = self._ours.at(path)
+        return any(map(had.has_fetched, tries)) and had.has_fetched_besides(all_tries, self._theirs.at(path))
 
     def _not_removed(self, path: bytes, news: list[Write]) -> list[Write]:
         """Leaves out the writes that made a version which the user has fetched and removed, though no mark says so."""
@@ -226,6 +260,8 @@ class Merge:
         here, write, rival = self._own.at(path), theirs.writes[-1], rivals[-1]
         is_exempt = theirs.is_log or self._own.history[path].is_log or KNOWN_CACHE.fullmatch(shown(path))
         are_side_jobs = not self._is_named and {each.job for each in rivals}.issubset(self._own.lineage.side_jobs)
+        if (leg := self._own.history[path].leg) is not None and not self._theirs.at(path).has(leg):
+            are_side_jobs = False  # the version here builds on that of a leg which the other has not had
         if is_exempt or are_side_jobs or (isinstance(here, Directory) and isinstance(there, Directory)):
             return write.at_ns > rival.at_ns
         if (yield from _are_equal(here, there)):
@@ -464,6 +500,12 @@ class Merge:
 
     def _shown(self, path: bytes) -> str:
         return shown(path.removeprefix(self._own.files.directory + b"/"))
+
+
+def fetched_tries(own: Tracked, giver: Run) -> list[int]:
+    """The giver's earlier tries that the user's directory has had. No history tells which files they wrote."""
+    had = _Had(set(), own.lineage.received, [], [])
+    return list(filter(had.has_fetched, giver.earlier_tries))
 
 
 def folders_lacked(own: Tracked, other: Tracked) -> list[bytes]:

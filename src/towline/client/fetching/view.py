@@ -154,7 +154,8 @@ class View:
         before, forgotten = dict(self.before), inputs.lineage.forgotten if inputs.lineage else []
         for path, (job, time_ns) in inputs.lineage.put.items() if inputs.lineage else ():
             is_as_laid = path in before and before[path].entry.mtime_ns == time_ns
-            if is_as_laid or had_in(os.path.dirname(path)).get(job, Had.NOTHING) < Had.ALL_BUT_REMOVALS:
+            is_replaced = is_as_laid and not (path in self.after and self.after[path].was_only_appended_to)
+            if is_replaced or had_in(os.path.dirname(path)).get(job, Had.NOTHING) < Had.ALL_BUT_REMOVALS:
                 self._earlier_put[path] = time_ns
         for path, history in sorted(inputs.history.items()):
             item, (parent, _, name) = before.get(path), path.rpartition(b"/")

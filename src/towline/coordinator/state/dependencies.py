@@ -138,7 +138,7 @@ class Dependencies:
     def _track(self, job: Job) -> _Waiting:
         if (waiting := self._waiting.get(job.id)) is None:
             spec = self._context.tables.specs[job.id]
-            may_fail = bool(spec.queue and set(spec.queue.follows.values()) - {"ok"})
+            may_fail = bool(spec.queue and (spec.queue.only_after or set(spec.queue.follows.values()) - {"ok"}))
             obstacle = waits.AwaitsJobs(_jobs(spec.needs), spec.needs_at_least, may_fail)
             givers = {name for taken in spec.input_from for name in taken.jobs}
             waiting = self._waiting[job.id] = _Waiting(set(spec.needs), obstacle, givers)
@@ -152,7 +152,7 @@ class Dependencies:
     def _is_met(self, waiter: JobId, needed: Job) -> bool:
         """To cancel a job ends its chain, which a script that always submits itself would otherwise carry on."""
         queue = self._context.tables.specs[waiter].queue
-        ending = queue.follows.get(needed.id, "ok") if queue else "ok"
+        ending = queue.follows.get(needed.id, "any" if needed.id in queue.only_after else "ok") if queue else "ok"
         if needed.outcome is None or (needed.outcome == "cancelled" and queue and needed.id == queue.submitter):
             return False
         return ending == "any" or (not _was_not_needed(needed) and (ending == "ok") == (needed.outcome == "completed"))

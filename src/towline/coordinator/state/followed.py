@@ -123,6 +123,14 @@ def newest_tries(context: Context, names: list[JobId]) -> list[Job]:
 
 
 def _followed(context: Context, replication: Replication, job: Job, taker: JobSpec, is_named: bool = True) -> Followed:
+    followed = _one_try(context, replication, job, taker, is_named)
+    earlier = (each for each in map(context.tables.jobs.get, job.rerun_of) if each and isinstance(each.state, Ended))
+    tries = (_one_try(context, replication, each, taker, is_named) for each in earlier)
+    followed.tries = tuple(each for each in tries if not replication.is_lost((each.result or each.inputs).root))
+    return followed
+
+
+def _one_try(context: Context, replication: Replication, job: Job, taker: JobSpec, is_named: bool) -> Followed:
     assert isinstance(job.state, Ended)
     spec = context.tables.specs[job.id]
     run = Run(int(job.id), int(job.submitted_at * 1e9), int(job.state.at * 1e9))

@@ -40,6 +40,17 @@ def without_descendants(context: Context, jobs: Sequence[Job]) -> list[Job]:
     return [job for job in jobs if not is_repeated[_submitter_of(context, job.id)]]
 
 
+def refuse_stranded(context: Context, named: Sequence[Job], repeated: Sequence[Job]) -> None:
+    """A job that is left out gets its new id only when it is submitted again, so no rerun can wait for it."""
+    left_out = {job.id for job in named} - {job.id for job in repeated}
+    for job in repeated:
+        if (spec := context.tables.specs[job.id]).waits and (lacked := left_out.intersection(spec.needs)):
+            raise Refusal(
+                f"job {job.id} needs job {min(lacked, key=int)}, which another of these will submit again under a new"
+                f" id. Rerun the others without job {job.id}, and submit it again once that id is known"
+            )
+
+
 def refuse_removal_of_side_jobs(context: Context, jobs: Sequence[Job]) -> None:
     """See `followed.py`. One that has failed may go, unless it has a rerun, which is found through it."""
     sides = {job.id: job for job in jobs if _submitter_of(context, job.id) and not job.calls_taken}

@@ -142,6 +142,10 @@ class QueueCalls:
         spec.max_time_s = own.max_time_s  # a rerun may have raised it since the call
         spec.queue = replace(queue, follows=follows, one_must_fail=one_must_fail, submitter=job.id)
         spec.queue.filled_for = _filled_for(own)
+        if call.is_singleton and spec.queue.filled_for is not None:
+            others = (each for each in self._namesakes(job, spec.name) if not isinstance(each.state, Ended))
+            spec.queue.only_after = sorted({each.id for each in others}.difference(follows), key=int)
+            spec.needs += spec.queue.only_after
         specs = [replace(spec, member=member) for member in call.members] or [spec]
         problem = f"it depends on job {unknown[0][:80]}, which is none of yours" if unknown else ""
         try:
@@ -149,7 +153,7 @@ class QueueCalls:
         except Refusal as refusal:
             problem = str(refusal)
         made = self._submissions.add_for(job, index, specs)
-        self._room_jobs -= len(made) * (1 + len(follows) // _DEPENDENCIES_PER_JOB)
+        self._room_jobs -= len(made) * (1 + len(spec.needs) // _DEPENDENCIES_PER_JOB)
         context.narrate(job, "called", f"its script has submitted job {as_ranges(made)}, as {queue.alias}")
         for name in made if problem else ():
             context.apply(context.tables.jobs[name], events.CannotRun(stops.InputsRefused(problem)))
@@ -164,22 +168,23 @@ class QueueCalls:
         for word in {first_member_behind(each.job) or each.job for each in ids.values()}:
             names = sorted({name for each in catalogs for name in each.by_queue_id(job.user, word)}, key=int)
             found[word] = list(filter(None, map(tables.jobs.get, names)))
-        for catalog in catalogs if call.is_singleton else ():
-            for name in self._namesakes(catalog, job, call.spec.name):
-                follows.setdefault(name, "any")
+        member = _filled_for(tables.specs[job.id])
+        for other in self._namesakes(job, call.spec.name) if call.is_singleton else ():
+            if member is None or _filled_for(tables.specs[other.id]) in (None, member):
+                follows.setdefault(other.id, "any")
         meant = {word: self._meant(job, id, found[first_member_behind(id.job) or id.job]) for word, id in ids.items()}
         named, one_must_fail = dependencies_of((jobs, asked[word]) for word, jobs in meant.items())
         follows, unknown = follows | named, sorted(word for word, jobs in meant.items() if not jobs)
         return {name: follows[name] for name in [job.id, *sorted(follows, key=int)]}, one_must_fail, unknown
 
-    def _namesakes(self, catalog: Catalog, caller: Job, name: str) -> Iterator[JobId]:
+    def _namesakes(self, caller: Job, name: str) -> Iterator[Job]:
         tables = self._context.tables
-        line, member = tables.specs[caller.id].branchings, _filled_for(tables.specs[caller.id])
-        for other in filter(None, map(tables.jobs.at_hand, catalog.groups(caller.user, [name]).above(0))):
-            spec = tables.specs[other.id]
-            is_apart = member is not None and _filled_for(spec) not in (None, member)
-            if (spec.name, spec.branchings) == (name, line) and not is_apart and self._is_news(other, caller):
-                yield other.id
+        line = tables.specs[caller.id].branchings
+        for catalog in self._catalogs.of_all_jobs():
+            for other in filter(None, map(tables.jobs.at_hand, catalog.groups(caller.user, [name]).above(0))):
+                spec = tables.specs[other.id]
+                if (spec.name, spec.branchings) == (name, line) and self._is_news(other, caller):
+                    yield other
 
     def _is_news(self, namesake: Job, caller: Job) -> bool:
         """Whether it has yet to end, or has changed the caller's directory since the caller was submitted."""

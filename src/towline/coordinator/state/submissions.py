@@ -350,5 +350,6 @@ def _needing(spec: JobSpec, new_ids: dict[JobId, JobId]) -> JobSpec:
     if queue := spec.queue:
         follows = dict(zip(renamed(list(queue.follows)), queue.follows.values(), strict=True))
         queue = replace(queue, one_must_fail=list(map(renamed, queue.one_must_fail)))
+        queue.only_after = renamed(queue.only_after)
         spec = replace(spec, queue=replace(queue, follows=follows, submitter=renamed([queue.submitter])[0]))
     return replace(spec, needs=renamed(spec.needs), input_from=input_from)

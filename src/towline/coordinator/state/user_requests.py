@@ -11,7 +11,12 @@ from towline.coordinator.state.agents import Agents
 from towline.coordinator.state.committed_statuses import CommittedStatuses
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.dependencies import check_needs
-from towline.coordinator.state.legs import may_outlast_cancel, refuse_removal_of_side_jobs, without_descendants
+from towline.coordinator.state.legs import (
+    may_outlast_cancel,
+    refuse_removal_of_side_jobs,
+    refuse_stranded,
+    without_descendants,
+)
 from towline.coordinator.state.lifecycle import Lifecycle
 from towline.coordinator.state.machine import events
 from towline.coordinator.state.records import Job
@@ -218,6 +223,7 @@ class UserRequests:
         if others := next((job for job in jobs if job.user != who.name), None):
             raise Refusal(f"only {others.user} can rerun job {others.id}, since the rerun would be yours", "denied")
         named, jobs = jobs, without_descendants(self.context, jobs)
+        refuse_stranded(self.context, named, jobs)
         changes = {"max_time_s": request.max_time_s, "memory_per_rank_bytes": request.memory_per_rank_bytes}
         changes = {name: value for name, value in changes.items() if value is not None}
         specs = [replace(self.context.tables.specs[job.id], **changes) for job in jobs]
