@@ -32,6 +32,15 @@ static long open_table(int flags) {
     return SYS(open, path, flags);
 }
 
+static int is_range_sound(int first, int count) {
+    return first >= 0 && (long)first + count - 1 <= INT_MAX && (!count || window.host_limit);
+}
+
+static int is_window_sound(void) {
+    if ((unsigned)(window.first_host | window.host_limit | window.count | window.share_count) > INT_MAX / 2) return 0;
+    return is_range_sound(window.first, window.count) && is_range_sound(window.share_first, window.share_count);
+}
+
 void load_pids(void) {
     long fd = open_table(O_RDONLY);
     long bytes = SYS(read, fd, &table, sizeof table);
@@ -40,6 +49,7 @@ void load_pids(void) {
     if (table.generation < 0) abort();
     memset(&window, 0, sizeof window);
     if (table.generation) read_file(RUN_DIR "/pid-window", &window, sizeof window);
+    if (!is_window_sound()) abort();
 }
 
 void publish_thread_id(int program_tid) {
@@ -67,7 +77,7 @@ int host_pid(int pid) {
         if (table.pair[i].program == pid) return table.pair[i].host;
     if (window.count && pid < NOBODY) return pid; /* from a static program or a raw call; none can be stale yet */
     if (pid >= window.first && pid - window.first < window.count)
-        return (window.first_host + pid - window.first) % window.host_limit;
+        return (window.first_host + (pid - window.first)) % window.host_limit;
     if (pid >= window.share_first && pid - window.share_first < window.share_count)
         return (window.first_host + (pid - window.share_first)) % window.host_limit;
     return pid >> HOST_PID_BITS == table.generation ? pid & (NOBODY - 1) : NOBODY;

@@ -18,8 +18,9 @@ import msgspec
 
 from tests.support.agent_rig import RUN, Rig, launch_of
 from tests.support.lab import trace
+from towline.batch import units
 from towline.batch.arrays import parse_members
-from towline.client import table, units
+from towline.client import table
 from towline.client.fetching.view import View
 from towline.client.job import Job
 from towline.coordinator.control import checksum, lineage

@@ -1,0 +1,31 @@
+# Leads that have no case
+
+Models that tested or fixed the system noted these, mostly by reading. None has been run down, unless it says so.
+
+## Chains
+
+- Members' `singleton` jobs do not see each other's changes below `--writes`, so a count that is kept there may lose updates.
+- A removal is dated by its job's end, and a `singleton` that a job submits misses an earlier namesake that is no side job.
+- Branches of two branches may double their common ancestor's rows.
+- A later side job that rewrites a table may drop an earlier one's rows.
+- If the user touches a file that a leg has replaced but not brought back, that leg fails.
+- Hosts whose clocks differ can hide a late input.
+- Seen once: a member stayed paused on a sibling's file after its destination was deleted, and `sacct` showed a completed job as `PENDING` beside other commands.
+- Seen once: after an upgrade, the last leg lacked the row of a side job that had ended before it.
+
+## Scripts
+
+- A cut while a watchdog's shell handles its last lines may let it see its input end.
+- `sacct` leaves a step's times and nodes blank, and a cancelled step reads `FAILED`.
+- `{column:quoted}` is refused after a namelist's comment with a lone quote, as in `! 5' grid`.
+- An ignored SIGSYS is lost through `system` or `posix_spawn`.
+- Naps between polls now count as waiting, which may make a sound node look slow.
+
+## Stores and operations
+
+- Many old files whose reads hang, as on tape, may each make a server hung for a lease.
+- If one of a site's servers lacks a dataset's mount, the other is not asked.
+- With no agent heard for `10 × patience_s`, all sites may count as unverifiable, and repairs stop.
+- A repair that waits its turn at one site keeps a third from being tried.
+- With a site down, a client of another release says that it waits for a coordinator, and does not name the mismatch.
+- A fetch or a delivery that `1d6c495b` left half written has not been finished by this release. Nor have cloud workers with the old release been tried.
