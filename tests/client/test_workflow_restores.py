@@ -82,6 +82,8 @@ def test_a_job_that_was_never_polled_is_not_taken_for_a_stranger(world, monkeypa
     call = SimpleNamespace(members=[member], needs=SimpleNamespace(left_out=[], status_file="", has_all_inputs=False))
     monkeypatch.setattr(queue, "read_call", lambda *_: contextlib.nullcontext(call))
     backup, world.home.deployment = world.jobs(), None
+    world.home.authority = world.home.path / "authority"
+    world.home.authority.touch()
     (lost,) = world.queue.submit([])
     world.restore(backup, False)
     assert world.new_job() == lost.id
