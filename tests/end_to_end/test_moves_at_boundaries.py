@@ -1,5 +1,7 @@
 """A script of legs leaves a pilot between two of them, with no image of its ranks."""
 
+import itertools
+import re
 import sys
 
 from tests.support.lab import site, start_lab, trace  # noqa: F401
@@ -20,5 +22,9 @@ def test_a_script_leaves_at_the_last_boundary_before_the_wall_limit(start_lab, t
         [status] = client.wait([job], 300)
         assert status.state == "completed", status.reason
         assert b"".join(client.logs(job)).split() == [b"%d" % leg for leg in range(1, 10)]
-        story = [line.text for line in client.story(job)]
-    assert any("another leg" in text for text in story), story
+        story = client.story(job)
+    sizes = {line.text.split()[1]: line.figures["size_bytes"] for line in story if line.kind == "checkpointed"}
+    # It leaves when no leg fits, or as soon as the successor that was requested for that moment runs.
+    left = {line.epoch for line in story if line.kind == "stopped" and re.search("another leg|more time", line.text)}
+    moves = [new.resumed_from for old, new in itertools.pairwise(status.incarnations) if old.epoch in left]
+    assert any(sizes[str(number)] < 15 << 20 for number in moves), story

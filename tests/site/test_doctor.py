@@ -26,7 +26,8 @@ def verdicts(findings):
     return {(each.site, each.check): (each.verdict, each.text) for each in findings}
 
 
-def test_it_passes_a_sound_site_and_names_what_is_broken_at_another(start_lab):
+def test_it_passes_a_sound_site_and_names_what_is_broken_at_another(start_lab, monkeypatch):
+    monkeypatch.setenv("PATH", "/usr/bin", prepend=":")  # that Python's mpi4py is for Open MPI
     lab = start_lab(trace(site("a"), site("b")), agents=2)
     found = json.loads(lab.towline("doctor", "b", "--json").stdout)
     assert {each["verdict"] for each in found} == {"ok"}

@@ -25,6 +25,7 @@ _HALO = Path(__file__).parent.parent / "lab" / "halo.py"
 _SHAPE = {"id": "halo", "run_s": 8, "step_ms": 50, "state_bytes_per_rank": 1e6, "sent_bytes_per_rank_step": 1e5}
 _SCRIPT = """#!/bin/sh
 uname -r
+read -r PYTHONS <interpreters
 IFS=:; for each in $PYTHONS; do
     command -v "$each" >/dev/null && exec "$each" -S halo.py {shape}
 done
@@ -91,8 +92,8 @@ def _submit(client: Client, site: str) -> str:
         Path(directory, "trial").chmod(0o755)
         job = Job(command=["./trial"], ranks=ranks, name="doctor", input=directory, sites=[site])
         job.checkpoint_every, job.software = "1s", "site"
-        # If the script named these interpreters, they would be sent with the job.
-        job.env = {"PYTHONS": ":".join([*own, sys.executable, "python3"])}
+        # If the script or a variable named these interpreters, their mpi4py would choose the job's MPI.
+        Path(directory, "interpreters").write_text(":".join([*own, sys.executable, "python3"]) + "\n")
         return client.submit(job)[0]
 
 
