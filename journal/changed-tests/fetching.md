@@ -18,3 +18,4 @@ These keep their assertions:
 - `cli/test_run.py`: `test_run_needs_no_coordinator_once_the_files_are_back` hooks the function under its new name.
 
 `client/test_fetching.py`: `test_one_random_directory_after_another_is_fetched_into_the_same_place` also runs with unrelated jobs, and then asserts that no earlier content is lost.
+It no longer accepts a refusal where an unrelated job's folder is in the way of a file.

@@ -31,6 +31,7 @@ def running(towline, ranks=1):
     pipes = {"stdin": subprocess.DEVNULL, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
     command = [TOWLINE, "run", "-n", str(ranks), "./job.sh"]
     env = {**towline.env, "TMPDIR": str(towline.cwd.parent)}  # where a deployment that is kept may stay
+    env.pop("PYTHONUNBUFFERED", None)  # it would hide what a failed write leaves in a buffer
     with subprocess.Popen(command, cwd=towline.cwd, env=env, preexec_fn=heed_signals, **pipes) as run:
         try:
             assert [run.stdout.readline() for _ in range(ranks)] == [b"started\n"] * ranks

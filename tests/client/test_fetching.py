@@ -3,7 +3,6 @@
 import asyncio
 import os
 import random
-import re
 import subprocess
 import sys
 
@@ -288,14 +287,7 @@ async def test_one_random_directory_after_another_is_fetched_into_the_same_place
                 path.symlink_to("nowhere")
         tree = await read_tree(store, await TreeUploader(store).put_directory(source))
         tree.had, earlier = list(range(job)) * is_chain, set(contents(out).values())
-        while True:
-            try:
-                set_aside = await write_job(Fetch(), store, str(job), tree, tree, out)
-                break
-            except Refusal as refusal:  # an unrelated job's folder is in the way, and the remedy must work
-                found = re.fullmatch(r"cannot write the \w+ (.*): a directory is there. Move it away", str(refusal))
-                assert found and not is_chain
-                os.rename(found[1], out / f"away{rng.random()}")
+        set_aside = await write_job(Fetch(), store, str(job), tree, tree, out)
         assert set_aside == [] if is_chain else set(contents(out).values()) >= earlier
         assert contents(out).items() >= contents(source).items()
         assert not list(out.rglob(".towline-*"))
@@ -328,3 +320,18 @@ async def test_patterns_choose_files(tmp_path, include, exclude, expected):
 def test_a_bad_pattern_is_refused(pattern):
     with pytest.raises(Refusal, match="pattern"):
         Patterns([pattern])
+
+
+async def test_a_file_sets_another_jobs_folder_aside_but_not_the_users(tmp_path):
+    store, out, trees = Store(), tmp_path / "out", []
+    for job, name in (("1", "restart/a"), ("2", "restart")):
+        (path := tmp_path / job / name).parent.mkdir(parents=True)
+        path.write_text(job)
+        trees.append(await read_tree(store, await TreeUploader(store).put_directory(tmp_path / job)))
+    (out / "restart/notes").mkdir(parents=True)
+    with pytest.raises(Refusal, match="a directory is there"):
+        await write_job(Fetch(), store, "2", trees[1], trees[1], out)
+    (out / "restart").rename(out / "away")
+    await write_job(Fetch(), store, "1", trees[0], trees[0], out)
+    assert await write_job(Fetch(), store, "2", trees[1], trees[1], out) == [out / "restart.yours"]
+    assert [(out / name).read_text() for name in ("restart.yours/a", "restart")] == ["1", "2"]

@@ -13,6 +13,7 @@ from towline.client.fetching.record import FetchedPaths
 from towline.client.late_inputs import directories_below
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.jobs import JobStatus
+from towline.store.api import StoreError
 
 _MOST_INPUT_DIRECTORIES, _MOST_FOLDERS_IN_EACH = 16, 100
 _MOST_NAMED = 3
@@ -40,8 +41,12 @@ def note_missed_inputs(client: Client, jobs: Sequence[JobStatus], since: float |
 
 
 def note_races(client: Client, jobs: Sequence[JobStatus]) -> bool:
-    """Returns whether one of the jobs has missed or undone a change by another of its chain."""
-    races = client.races(jobs)
+    """Returns whether one of the jobs has missed or undone a change by another of its chain, or may have."""
+    try:
+        races = client.races(jobs)
+    except StoreError as error:  # the caller can still bring back the files that are within reach
+        note(f"the jobs could not be checked for changes that they missed or undid: {error}")
+        return True
     for id, finding in list(races.items())[:_MOST_NAMED]:
         note(f"job {id} {finding}")
     return bool(races)

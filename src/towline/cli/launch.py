@@ -91,19 +91,19 @@ def run(output: str | None, **options: Any) -> None:
             with custody.running(ids):
                 ended, output_was_shown = attendant.wait()
             with custody.delivering(ids, output_was_shown=output_was_shown):
-                has_missed_input = note_missed_inputs(client, ended, began_at)
+                is_stale = note_missed_inputs(client, ended, began_at)
                 _name_killed_processes(client, ended)
                 later = descendants(client, ids) if job.batch or job.before or job.after else []
                 later = [each for each in later if not _was_spare(each.job)]
+                is_stale |= not later and note_races(client, jobs + ended)
                 returns.bring_back(ended, legs_follow=bool(later))
-            jobs, is_whole = jobs + ended, is_whole and output_was_shown and not has_missed_input
+            jobs, is_whole = jobs + ended, is_whole and output_was_shown and not is_stale
             for each, submitter in later:
                 inputs[each.id], returns.places[each.id] = inputs[submitter], returns.places[submitter]
             if ids := [each.job.id for each in later]:
                 with custody.submitting():
                     doing = "stopping" if signals.is_stopping else "going on with"
                     note(f"{doing} job{'s' * (len(ids) > 1)} {as_ranges(ids)}, which the script has submitted")
-        is_whole &= not note_races(client, jobs)
         if may_come_late:
             refuse_late_stdin()
         exit_by_outcome([each for each in jobs if not _was_spare(each)], delivered=is_whole)

@@ -1,6 +1,7 @@
 """The entry point: finds the command, and turns errors into a message and an exit status."""
 
 import atexit
+import contextlib
 import difflib
 import gc
 import importlib
@@ -63,10 +64,20 @@ def towline() -> None:
     """
 
 
+def _drop_unwritten_notes() -> None:
+    """Python would replace our exit status with 120 if it could not flush them."""
+    try:
+        sys.stderr.flush()
+    except OSError:
+        with contextlib.suppress(OSError):
+            sys.stderr.close()
+
+
 def main() -> None:
     # Imports create many objects and no garbage, so collect less often, and not at exit. Both save time.
     gc.set_threshold(100_000)
     atexit.register(gc.freeze)
+    atexit.register(_drop_unwritten_notes)
     fit_address_space_limit()
     for name, mode in (("stdin", "r"), ("stdout", "w"), ("stderr", "w")):
         if getattr(sys, name) is None:  # closed, as by `>&-`

@@ -348,7 +348,8 @@ class Planner:
             self._plan.present += [] if self.updates else [file]
             return None
         for name in (item.entry.path for item in due if not self.updates):
-            if self.is_directory(name) and os.listdir(name) and self.known_within(name) is None:
+            is_users_folder = self.is_directory(name) and name not in self.record.directories  # others are set aside
+            if is_users_folder and os.listdir(name) and self.known_within(name) is None:
                 raise Refusal(f"cannot write the file {os.fsdecode(name)}: a directory is there. Move it away")
         versions = self._earlier_versions(items)
         for old, origin in versions:
