@@ -29,3 +29,4 @@ Models that tested or fixed the system noted these, mostly by reading. None has 
 - A repair that waits its turn at one site keeps a third from being tried.
 - With a site down, a client of another release says that it waits for a coordinator, and does not name the mismatch.
 - A fetch or a delivery that `1d6c495b` left half written has not been finished by this release. Nor have cloud workers with the old release been tried.
+- A rank's child that is stopped from outside in the job's first 300 s may get the job refused, where it used to be restarted.

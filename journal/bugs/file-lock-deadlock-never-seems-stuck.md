@@ -11,4 +11,4 @@ endless too. A write to a full pipe does not, since the reader may be the proxy.
 
 **Test.** `tests/end_to_end/test_stuck_and_crashed.py`, mode `flock`.
 
-**For users.** A wait for a file's lock now counts towards `--fail-if-stuck`, even if another job holds the lock.
+**For users.** A wait for a lock of the job's own files now counts towards `--fail-if-stuck`. The kernel's locks [were taken out again](wait-for-other-jobs-lock-seems-stuck.md).

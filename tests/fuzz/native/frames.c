@@ -66,6 +66,7 @@ typeof(shim_half_drop) shim_half_drop __attribute__((alias("unused")));
 typeof(start_standing_by) start_standing_by __attribute__((alias("unused")));
 typeof(hold_handlers_until_leave) hold_handlers_until_leave __attribute__((alias("unused")));
 typeof(progress_for) progress_for __attribute__((alias("unused")));
+typeof(progress_on_standby) progress_on_standby __attribute__((alias("unused")));
 typeof(release_handlers) release_handlers __attribute__((alias("unused")));
 void fabric_enter(void) {}
 void fabric_leave(void) {}

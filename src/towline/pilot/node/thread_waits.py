@@ -2,13 +2,12 @@
 
 import contextlib
 import ctypes
-import fcntl
 import os
 import stat
 
 from towline.pilot.process import procfs
 
-_READ, _PAUSE, _NANOSLEEP, _WAIT4, _FCNTL, _FLOCK = 0, 34, 35, 61, 72, 73
+_READ, _PAUSE, _NANOSLEEP, _WAIT4 = 0, 34, 35, 61
 _SIGTIMEDWAIT, _SIGSUSPEND, _FUTEX, _WAITID = 128, 130, 202, 247
 _ACCEPTS = (43, 288)
 _LIMIT_ARGUMENT = {7: 2, 232: 3, 281: 3}  # of poll and epoll. A wait in MPI is in ppoll
@@ -45,9 +44,7 @@ def waits_without_limit(pid: int, thread: int) -> bool:
             return not arguments[3] and bool(arguments[1] & _PRIVATE_FUTEX or arguments[1] == _JOIN)
         if number == _SIGTIMEDWAIT:
             return not arguments[2]
-        if number == _FCNTL:
-            return arguments[1] in (fcntl.F_SETLKW, fcntl.F_OFD_SETLKW)
-        if number == _NANOSLEEP:
+        if number == _NANOSLEEP:  # for a lock of the job's own files. Another job may hold one of the kernel's
             return arguments[2] == _NAP_FOR_A_LOCK
-        return number in (_PAUSE, _WAIT4, _FLOCK, _SIGSUSPEND, _WAITID)
+        return number in (_PAUSE, _WAIT4, _SIGSUSPEND, _WAITID)
     return False
