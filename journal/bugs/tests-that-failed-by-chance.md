@@ -16,3 +16,6 @@ Those that were the product's have their own files, such as [equal-writes-use-up
 command before the trap. That is the `wait` which the signal interrupts, unless the `sleep` has ended first. The trap now says `exit 0`. Outside Towline, the old trap gave 138 in 1 of 50 runs on one core, as a rank has, and in 99 of 100 on many.
 
 `test_the_bucket_alone_holds_a_sites_data` counted another test's object, since `moto` keeps buckets for the whole process. The fixture now drops them.
+
+The comparison of options with the real Slurm once saw two nodes for `--hint=compute_bound -n2`. All probes ran at once, and Slurm may spread a job with no count of nodes over
+the CPUs that others leave free. Each such probe now runs alone on the idle cluster. The probes and the comparison are unchanged.

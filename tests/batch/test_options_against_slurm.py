@@ -122,8 +122,11 @@ def test_each_option_changes_the_same_variables_files_and_ranks(tmp_path, monkey
             subprocess.run([*slurm.prefix(), "env", "-C", folders[probe], "sbatch", "job"], env=slurm.env, check=True)
 
         slurm.run("scontrol", "create", "reservation=ours", "start=now", "duration=600", "users=nobody", "nodes=n5")
-        list(pool.map(submit, folders))
-        wait_until(lambda: not slurm.run("squeue", "-h"), what="the probes' ends", timeout_s=300)
+        # Slurm spreads tasks over the CPUs that other jobs leave free, unless their nodes are counted.
+        alone = [each for each in folders if by_towline(each)[2][0] != 1 and not re.search("-N|--nodes", each)]
+        for together in [*([each] for each in alone), [each for each in folders if each not in alone]]:
+            list(pool.map(submit, together))
+            wait_until(lambda: not slurm.run("squeue", "-h"), what="the probes' ends", timeout_s=300)
     for probe, folder in folders.items():
         (wanted, wanted_files, wanted_ranks), (variables, files, ranks) = by_slurm(folder), by_towline(probe)
         ranks[1:] = [real if ours is None else ours for ours, real in zip(ranks, wanted_ranks, strict=True)][1:]
