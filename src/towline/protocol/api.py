@@ -9,7 +9,7 @@ from typing import Literal
 
 from towline.protocol.base import Digest, JobId, Message, PilotId, Record
 from towline.protocol.causes import PilotEnd
-from towline.protocol.jobs import Delivery, JobSpec, JobState, JobStatus
+from towline.protocol.jobs import Delivery, JobSpec, JobState, JobStatus, MadeAtSubmission
 from towline.protocol.site import LimitsCheck, NodeInfo
 
 MOVING_BEHIND_FENCES = "moving_behind_fences"  # the code of a refusal that passes by itself
@@ -164,6 +164,7 @@ class BranchMember(Record):
     files: Digest | None = None  # this and the next are as in `UserEvent`
     what: str = ""
     deliveries: list[Delivery] = []
+    made: MadeAtSubmission | None = None  # in the place of the parent's
 
 
 class Branch(Message):

@@ -249,6 +249,7 @@ class PlaceFiles(Message):
     paths: list[bytes]  # as `Destination.add` has given them
     time_ns: int
     must_be_read: bool = False
+    hard_links: dict[bytes, list[bytes]] = {}  # the further names of some of `paths`
 
 
 class ListUnread(Message):

@@ -170,6 +170,8 @@ class Tree(msgspec.Struct):
     from_checkpoints: dict[bytes, int] = {}
     # Likewise: what an earlier release has fetched, and is gone since. Each has its time and size, or -1 for a link.
     removed_since_fetch: dict[bytes, tuple[int, int]] = {}
+    # In a put only: for an entry that is a link at its user's, or has hard links, the real paths of that file there.
+    real_names: dict[bytes, list[bytes]] = {}
 
     @property
     def inside(self) -> list[Entry]:
