@@ -20,6 +20,7 @@ struct node_page {
 
 #define JOB_DIR_FD 800 /* every process has the job's directory open as this descriptor */
 enum { DEVICE_MINOR = 0xfffff }; /* `stat` gives the job's files this device, the last of the anonymous ones */
+enum { DISARMED = 1 }; /* as the hard RLIMIT_LOCKS: see pilot/process/disarmed.py */
 
 #pragma GCC visibility push(default)
 
@@ -89,6 +90,9 @@ unsigned shim_interruptions(void);
  * call, but a signal that has no handler still acts at once. */
 void shim_hold_handlers(void);
 void shim_release_handlers(void);
+
+/* If so, the process may take no action. This makes a system call. */
+int shim_is_disarmed(void);
 
 /* The calling thread is about to end its process. */
 void shim_before_exit(void);

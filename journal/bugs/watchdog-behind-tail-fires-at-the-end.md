@@ -8,6 +8,6 @@ Found by a model testing recent fixes, and made by 900076d3. `tail -f log | { wh
 
 **Not taken.** Killing such shells along with `tail` would lose the lines that a `grep` before them holds. Killing every interpreter would bring back [the empty digest](copy-behind-tail-is-empty.md).
 
-**Limits.** `awk`, compiled programs and an interpreter with its own output still see their input end: see [the open bug](watchdog-with-own-output-fires-at-the-end.md). The node's hold is in no image, so a shell that is restored from a cut taken during its last lines would see the end too. That was not tried.
+**Limits.** `awk`, compiled programs and an interpreter with its own output still see their input end, and [are now disarmed first](watchdog-with-own-output-fires-at-the-end.md). The node's hold is in no image, so a shell that is restored from a cut taken during its last lines would see the end too. That was not tried.
 
 **Test.** `test_a_watchdog_gets_every_line_and_never_the_end_of_its_input` in `tests/pilot/test_step_ends.py`.

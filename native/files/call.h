@@ -185,6 +185,8 @@ __attribute__((noinline)) void redirect_batch_script(struct call *call);
 /* uses.c. The first comes before a read, and returns 0 or a verdict. The second takes a path that has been mapped. */
 long note_first_read(struct call *call, struct entry *entry);
 __attribute__((noinline)) void note_sought(int at, const char *path);
+/* disarmed.c. The call is in its *at form. */
+int is_an_action(const struct call *call);
 /* guard.c */
 int raise_guard(void);
 /* locks.c */

@@ -335,6 +335,7 @@ __attribute__((always_inline)) static inline long make_call(struct call *call, i
     call->cancels = cancels != 0;
     if (call->number == SYS_read || call->number == SYS_write)
         return make_mapped_call(call); /* in this frame, for speed */
+    if (is_an_action(call) && shim_is_disarmed()) return -ECANCELED;
     if (call->number == SYS_linkat) return make_link(call);
     if (call->number == SYS_bind && bind_if_abstract(call)) return call->result;
     if (call->number == SYS_execve) bring_for_loader((char *)call->arg[0], (char **)call->arg[1]);

@@ -131,3 +131,25 @@ async def test_a_watchdog_gets_every_line_and_never_the_end_of_its_input(rig):
     """
     exited, stdout, stderr = await outcome(rig, 1, script, sites="a", after="cat digest.? | wc -l; echo wrong.*")
     assert (exited.failure, stdout) == (None, "24\nwrong.*\n"), stderr
+
+
+async def test_a_watchdog_that_holds_lines_writes_them_and_takes_no_action(rig, tmp_path):
+    (inputs := tmp_path / "in").mkdir()
+    source = b'int main() { for (int c; (c = getchar()) >= 0;) putchar(c); remove("restart"); fopen("wrong.1", "w"); }'
+    for name, flags in (("dynamic", []), ("static", ["-static"])):
+        subprocess.run(["cc", "-include", "stdio.h", *flags, "-xc", "-", "-o", inputs / name], input=source, check=True)
+    script = f"""
+        touch log restart; follow() {{ exec tail -n +1 -f log; }}
+        follow | ./dynamic >copy.1 &
+        follow | ./static | cat >copy.2 &
+        follow | perl -e 'print while <>; unlink "restart"; mkdir "wrong.2"' >copy.3 &
+        follow | awk '1; END {{ system("rm restart"); print >"wrong.3" }}' >copy.4 &
+        follow | {sys.executable} -c 'import os; print(*open(0), end=""); os.rename("restart", "wrong.4")' >copy.5 &
+        follow | sort -S 1 | perl -ne 'open F, ">>copy.6"; print F' >notes &
+        follow | $(command -v mawk || echo awk) '{{ print >"copy.7" }}' &
+        until [ "$(pgrep -c -s 0 -r S -x tail)" = 7 ]; do sleep 0.1; done
+        srun sleep 1; seq 300 >>log
+    """
+    after = "cat copy.? | wc -l; echo rest* wrong.*"
+    exited, stdout, stderr = await outcome(rig, 1, script, sites="a", inputs=inputs, after=after)
+    assert (exited.failure, stdout) == (None, "2100\nrestart wrong.*\n"), stderr

@@ -188,6 +188,9 @@ class Ranks(Protocol):
     async def let_filters_finish(self, ranks: Collection[int]) -> None:
         """Before `kill`: waits for those of their leftovers that are writing the last of what a pipe gave them."""
 
+    async def end_idle_tools(self, ranks: Collection[int]) -> list[str]:
+        """Ends `tail -f` and `sleep` among their leftovers, so that the others can finish. Returns those names."""
+
     async def kill(self, ranks: Collection[int]) -> list[str]:
         """Returns once all their processes are dead, with the names of those that were in the background."""
 

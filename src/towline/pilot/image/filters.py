@@ -2,8 +2,9 @@
 
 A *filter* is a process whose stdin is a pipe, such as the script's `tee`, or `grep` behind `tail -f`. Only `tail -f`
 and `sleep` are ended for a filter's sake. Ending any other writer would have a part of its data pass for the whole.
-A *watcher* is a filter that may take the end of its input for the event that it awaits, as a shell's loop does. It gets
-every line, and is then killed while its pipe is held open.
+Under a queue the input behind them would never end, and a filter may take that end for the event that it awaits. So its
+pipe is held open until it has had every line. A *watcher*, which holds no lines, is then killed. Any other filter is
+disarmed before it sees the end: see `pilot/process/disarmed.py`.
 """
 
 import asyncio
@@ -21,14 +22,16 @@ from typing import NamedTuple
 
 from towline.batch.shells import shell_among
 from towline.pilot.image.leftovers import POLL_S, let_catch_up, names_of, waits_on_pipe
-from towline.pilot.image.standard_tools import is_behind, is_idle_tool
+from towline.pilot.image.standard_tools import is_behind, is_idle_tool, is_tail, opens_files_for_last_lines
 from towline.pilot.process import procfs
+from towline.pilot.process.disarmed import disarm
 
 _STANDSTILL_S = 10.0
 _LOOK_S, _REST_PER_LOOK = 0.25, 200
 _OWN_TIME_FIELDS = (14, 15)  # of /proc/PID/stat
 _WAIT_CALLS = (b"61 ", b"247 ")  # wait4 and waitid
-_SELECT_CALLS = (b"7 ", b"23 ", b"270 ", b"271 ")  # poll, select, pselect6 and ppoll, as for `read -t`
+_SELECT_CALLS = (b"7 ", b"23 ", b"270 ", b"271 ", b"232 ", b"281 ")  # poll, select and epoll, as for `read -t`
+_READ_CALLS = (b"0 ", b"19 ", b"275 ")  # read, readv and splice
 _INTERPRETER = re.compile(r"(python|perl|ruby|tclsh)[\d.]*")
 
 
@@ -55,6 +58,12 @@ def _work_of(pid: int) -> object:
     return pid
 
 
+def _writes_of(pid: int) -> object:
+    with contextlib.suppress(OSError):
+        return pid, procfs.table(pid, "io")[b"wchar"]
+    return pid
+
+
 class Filters:
     """Those of one rank. `find` gives its leftovers, parents first."""
 
@@ -63,7 +72,7 @@ class Filters:
         self._ended_early: set[int] | None = None  # pipes. None: any may have
         self._least_unread: dict[int, int] = {}  # by pipe, of those that have had a backlog and still have a writer
         self._scripts_files: set[int] = set()  # the inodes of what the script itself last had open for writing
-        self._held: dict[int, int] = {}  # by pipe of a watcher: a descriptor that keeps it from ending
+        self._held: dict[int, int] = {}  # by pipe: a descriptor that keeps it from ending
         self.killed: list[str] = []
 
     async def watch(self, ending: asyncio.Future[int], family: Callable[[], list[int]]) -> None:
@@ -87,17 +96,40 @@ class Filters:
             while outlasts_cuts and not self._can_run():
                 await asyncio.sleep(POLL_S)
             self.killed = names_of(pids := self._to_end_for_filters() if self._can_run() else [])
-            try:
-                if pids:
-                    self._hold_pipes_of_watchers()
-                _kill(pids)
-                await self._wait_while(lambda: {pid for pid in pids if _is_alive(pid)}, outlasts_cuts)
-                await self._wait_while(lambda: self._end_idle_watchers() | self._work_on_last_lines(), outlasts_cuts)
-            finally:
-                for pipe in self._held_alone():
-                    self._end_watchers_of(pipe)
-                while self._held:
-                    os.close(self._held.popitem()[1])
+            await self._end_writers(pids, self._pipes_behind(pids), self._is_watcher, outlasts_cuts)
+
+    async def end_idle_tools(self) -> list[str]:
+        """For a rank whose other leftovers are waited for, and so are not killed. Returns the tools' names."""
+        await let_catch_up(self._find())
+        names = names_of(tools := list(filter(is_idle_tool, self._find())))
+        if pipes := self._pipes_behind(filter(is_tail, tools)):
+            await self._end_writers(tools, pipes, lambda _: False, outlasts_cuts=False)
+        else:
+            _kill(tools)
+        return names
+
+    async def _end_writers(
+        self, pids: list[int], pipes: dict[int, int], is_doomed: Callable[[int], bool], outlasts_cuts: bool
+    ) -> None:
+        """Kills them. Each of the `pipes` ends once its readers have had every line, and are disarmed or killed."""
+
+        def work() -> set[object]:
+            return self._end_drained_pipes(is_doomed) | self._work_on_last_lines()
+
+        try:
+            for pipe, reader in pipes.items():
+                with contextlib.suppress(OSError):
+                    if pipe not in self._held:
+                        self._held[pipe] = os.open(f"/proc/{reader}/fd/0", os.O_WRONLY | os.O_NONBLOCK)
+            _kill(pids)
+            await self._wait_while(lambda: {pid for pid in pids if _is_alive(pid)}, outlasts_cuts)
+            await self._wait_while(work, outlasts_cuts)
+            while stalled := self._held_alone():
+                self._end_pipes(stalled, is_doomed)
+                await self._wait_while(work, outlasts_cuts)
+        finally:
+            self._end_pipes(self._held_alone(), is_doomed)
+            self._end_pipes(set(self._held), lambda _: False)
 
     def _is_watcher(self, pid: int) -> bool:
         """Unlike a shell, an interpreter keeps lines until its input ends. So it is spared if it has its own output."""
@@ -108,14 +140,16 @@ class Filters:
             return bool(shell_among([name.removeprefix("-")]))
         return False
 
-    def _hold_pipes_of_watchers(self) -> None:
-        """Not those that the script wrote to, whose end is real."""
-        pids = self._find()
-        written = set[int]().union(*map(_outputs_of, pids)) - self._scripts_files
-        for pid in filter(self._is_watcher, pids):
-            if (source := _input_of(pid)) and source.pipe in written and source.pipe not in self._held:
-                with contextlib.suppress(OSError):
-                    self._held[source.pipe] = os.open(f"/proc/{pid}/fd/0", os.O_WRONLY | os.O_NONBLOCK)
+    def _pipes_behind(self, writers: Iterable[int]) -> dict[int, int]:
+        """Those that would end with them, each with a reader. Not those that the script wrote to, whose end is real."""
+        inputs = {pid: source.pipe for pid in self._find() if (source := _input_of(pid))}
+        pipes, pending = dict[int, int](), list(writers)
+        while pending:
+            written = _outputs_of(pending.pop()) - self._scripts_files
+            readers = [pid for pid, pipe in inputs.items() if pipe in written]
+            pipes |= {inputs.pop(pid): pid for pid in reversed(readers)}
+            pending += readers
+        return pipes
 
     def _held_alone(self) -> set[int]:
         return set(self._held).difference(*map(_outputs_of, self._find() if self._held else ()))
@@ -123,24 +157,28 @@ class Filters:
     def _readers_of(self, pipe: int) -> dict[int, _Input]:
         return {pid: source for pid in self._find() if (source := _input_of(pid)) and source.pipe == pipe}
 
-    def _end_idle_watchers(self) -> set[object]:
-        """Those that have dealt with their last lines. Returns the work of all whose writers have gone."""
+    def _end_drained_pipes(self, is_doomed: Callable[[int], bool]) -> set[object]:
+        """Those whose readers have dealt with their last lines. Returns the work on all whose writers have gone."""
         work = set[object]()
         for pipe in self._held_alone():
             readers = self._readers_of(pipe)
             unread_bytes = sum(source.unread_bytes for source in readers.values())
             work.add((pipe, unread_bytes))
-            if not readers or (self._can_run() and not unread_bytes and any(map(_awaits_input, readers))):
-                self._end_watchers_of(pipe)
+            if not is_doomed(next(iter(readers), 0)):  # it may have read far ahead, which a shell does not
+                work.update(map(_writes_of, readers))
+            is_awaited = any(_awaits_input(pid, pipe) for pid in readers)
+            if not readers or (self._can_run() and not unread_bytes and is_awaited):
+                self._end_pipes({pipe}, is_doomed)
         return work
 
-    def _end_watchers_of(self, pipe: int) -> None:
-        try:
-            pids = list(filter(self._is_watcher, self._readers_of(pipe)))
-            self.killed = sorted({*self.killed, *names_of(pids)})
-            _kill(pids)
-        finally:
-            os.close(self._held.pop(pipe))
+    def _end_pipes(self, pipes: set[int], is_doomed: Callable[[int], bool]) -> None:
+        for pipe in pipes:
+            try:
+                pids = [pid for pid in self._readers_of(pipe) if not _make_harmless(pid) or is_doomed(pid)]
+                self.killed = sorted({*self.killed, *names_of(pids)})
+                _kill(pids)
+            finally:
+                os.close(self._held.pop(pipe))
 
     async def _wait_while(self, work: Callable[[], set[object]], outlasts_cuts: bool) -> None:
         """While there is any `work`, and it changes. A look may miss a process whose parent is just ending."""
@@ -206,10 +244,23 @@ def _outputs_of(pid: int) -> set[int]:
     return inodes
 
 
-def _awaits_input(pid: int) -> bool:
-    """On its stdin, and not from a command that it runs for the last line."""
+def _make_harmless(pid: int) -> bool:
     with contextlib.suppress(OSError):
-        return procfs.read(pid, "syscall").startswith((b"0 0x0 ", *_SELECT_CALLS))
+        if not opens_files_for_last_lines(pid):
+            disarm(pid)
+        return True
+    return False
+
+
+def _awaits_input(pid: int, pipe: int) -> bool:
+    """From that pipe, and not from a command that it runs for the last line."""
+    with contextlib.suppress(OSError):
+        for thread in map(int, os.listdir(f"/proc/{pid}/task")):
+            call = procfs.read(thread, "syscall")
+            if call.startswith(_READ_CALLS) and os.stat(f"/proc/{pid}/fd/{int(call.split()[1], 16)}").st_ino == pipe:
+                return True
+            if call.startswith(_SELECT_CALLS) and thread == pid:
+                return True
     return False
 
 

@@ -7,7 +7,6 @@ wait that is too long: see `pilot/lead/linger.py`.
 import asyncio
 import contextlib
 import os
-import signal
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
@@ -79,16 +78,6 @@ def waits_on_pipe(pid: int) -> bool:
     number, *arguments = procfs.read(pid, "syscall").split()
     is_reading = number in _READ_CALLS and procfs.table(pid, "status")[b"Threads"].strip() == b"1"
     return is_reading and procfs.link(pid, f"fd/{int(arguments[0], 16)}").startswith(b"pipe:")
-
-
-async def end_idle_tools(pids: list[int]) -> list[str]:
-    """Returns their names."""
-    await let_catch_up(pids)
-    names = names_of(tools := list(filter(is_idle_tool, pids)))
-    for pid in tools:
-        with contextlib.suppress(ProcessLookupError):
-            os.kill(pid, signal.SIGKILL)
-    return names
 
 
 @dataclass

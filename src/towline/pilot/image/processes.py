@@ -402,6 +402,9 @@ class Processes:
         if self.leftovers(ranks):
             await together(self._ranks[rank].filters.let_finish(outlasts_cuts=True) for rank in ranks)
 
+    async def end_idle_tools(self, ranks: Collection[int]) -> list[str]:
+        return sorted(set[str]().union(*await together(self._ranks[rank].filters.end_idle_tools() for rank in ranks)))
+
     def _orphans_of(self, ranks: Collection[int]) -> tuple[list[int], bool]:
         """Also whether that is sure: a process shows no variables while it starts or ends."""
         sessions, found, is_sure = {self._ranks[rank].pid for rank in ranks}, [], True

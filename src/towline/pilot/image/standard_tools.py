@@ -17,11 +17,14 @@ from towline.pilot.process import procfs
 # The tool's own help text in GNU's and uutils' coreutils, or BusyBox's. A file of many tools goes by argv[0].
 _HELP_TEXTS = {
     b"sleep": (b"Pause for NUMBER seconds", b"BusyBox is a multi-call binary"),
+    b"sort": (b"sorted concatenation of all FILE(s)",),
+    **dict.fromkeys((b"awk", b"nawk", b"mawk"), (b"Usage: mawk",)),
     b"timeout": (b"Start COMMAND, and kill it if still running",),
     b"tail": (b"lines of each FILE to standard output.\nWith more than", b"BusyBox is a multi-call binary"),
 }
 _NO_FILE = re.compile(rb"-|\+?[\d.]+$")  # an option of `tail`, or its number
 _WRITE_CALL = b"1 "
+_AWK_MAY_ACT_AT_END = re.compile(rb"\b(END|getline)\b|^-f|^(-W *)?e(xec)?$")
 _BY_NAME = re.compile(rb"-\w*F|--retry|--follow=n")
 
 
@@ -74,6 +77,21 @@ def is_idle_tool(pid: int) -> bool:
         if (tool := _tool_of(pid)) == b"timeout":
             return bool(children := procfs.children(pid)) and all(map(is_idle_tool, children))
         return tool == b"sleep" or (tool == b"tail" and _follows(pid))
+    return False
+
+
+def is_tail(pid: int) -> bool:
+    with contextlib.suppress(OSError):
+        return _tool_of(pid) == b"tail"
+    return False
+
+
+def opens_files_for_last_lines(pid: int) -> bool:
+    """And for nothing else. `sort` has temporary ones, and `mawk` looks at no line until it has a block of them."""
+    with contextlib.suppress(OSError):
+        if (tool := _tool_of(pid) or b"").endswith(b"awk"):
+            return not any(map(_AWK_MAY_ACT_AT_END.search, _arguments(pid)))
+        return tool == b"sort"
     return False
 
 

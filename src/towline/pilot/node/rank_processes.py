@@ -24,7 +24,6 @@ from towline.pilot.fabric.spawn_request import CannotSpawn, SpawnRequest
 from towline.pilot.files import Workspace
 from towline.pilot.image import Processes, handlers
 from towline.pilot.image.leftovers import (
-    end_idle_tools,
     let_catch_up,
     names_of,
     only_wait_for_idle_tools,
@@ -390,7 +389,7 @@ class RankProcesses:
         return only_wait_for_idle_tools(self._awaited_pids())
 
     async def end_idle_tools(self) -> list[str]:
-        return await end_idle_tools(self._awaited_pids())
+        return await self.processes.end_idle_tools(list(filter(self.processes.awaited, self._statuses)))
 
     def _awaited_pids(self) -> list[int]:
         ranks = list(filter(self.processes.awaited, self._statuses))

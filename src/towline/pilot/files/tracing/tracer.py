@@ -24,12 +24,13 @@ from towline.host.clock import now_s
 from towline.host.descriptors import pidfd_open
 from towline.pilot.files.errors import Unaimed
 from towline.pilot.files.tracing import raw_ids, traced_signals
-from towline.pilot.files.tracing.filters import ID_ARGUMENTS, MARK, PATH_CALLS, only_looks
+from towline.pilot.files.tracing.filters import ID_ARGUMENTS, MARK, PATH_CALLS, is_an_action, only_looks
 from towline.pilot.files.tracing.glibc_calls import Part, part_at
 from towline.pilot.files.tracing.raw_paths import EXECVE, Detour, RawPaths, path_given
 from towline.pilot.files.tracing.traced_owner import TracedOwner
 from towline.pilot.files.tracing.unobserved import reads_by_itself
 from towline.pilot.process import job_input, layout, procfs
+from towline.pilot.process.disarmed import is_disarmed
 from towline.pilot.process.pids import NOBODY
 from towline.pilot.run_directory import RunPath
 
@@ -253,6 +254,8 @@ class _Family:
                 return _TO_NEXT_CALL, 0
         elif self._to_unignore.get(thread):
             self._unignore(thread, registers)
+        elif is_an_action(registers.number, arguments) and is_disarmed(thread):
+            self._fail_call(thread, registers, errno.ECANCELED)
         elif registers.number in (*ID_ARGUMENTS, _PIDFD_SEND_SIGNAL):
             self._after_call[thread] = _aim(thread, registers, self._members)
         elif registers.number in PATH_CALLS:
@@ -296,13 +299,14 @@ class _Family:
         except Exception as error:
             if not isinstance(error, OSError):
                 self._loop.call_soon_threadsafe(self._on_error, error)
-            result = -(getattr(error, "errno", None) or errno.EIO)
-            registers.number = _GETPID
-            self._after_call[thread] = lambda after: setattr(after, "rax", result)
-            return
+            return self._fail_call(thread, registers, getattr(error, "errno", None) or errno.EIO)
         if only_looks(before.number, arguments) and self._paths.is_unwatched:  # or the filter may kill it
             registers.r9 = MARK
         self._after_call[thread] = lambda after: _set_arguments(after, arguments)
+
+    def _fail_call(self, thread: int, registers: _Registers, error: int) -> None:
+        registers.number = _GETPID
+        self._after_call[thread] = lambda after: setattr(after, "rax", -error)
 
     def _to_nodes_own(self, thread: int, number: int, arguments: Sequence[int]) -> Detour | None:
         """For a path that has a process's id in it, or that of a file which lists users' ids."""

@@ -4,12 +4,12 @@ cat >job.sh <<'X'
 #!/bin/bash
 #SBATCH -n 1
 touch log
-tail -f log | perl -e 'while (<>) { last if /NaN/ } unlink "restart"' >notes &
-srun sh -c 'echo fine; echo state >restart' >>log
+tail -f log | awk '/NaN/ { exit } END { print "blew up" }' >notes &
+srun echo fine >>log
 sleep 1
 X
 is_control && sed -i /^tail/d job.sh
 run --output "$top/out" job.sh
 [ "$status" = 0 ] || give_up "the job failed"
-[ -e "$top/out/restart" ] && right "the restart file is there"
-wrong "the job completed without its restart file"
+[ -s "$top/out/notes" ] && wrong "the notes have an alarm"
+right "the notes are empty"
