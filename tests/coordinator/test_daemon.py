@@ -54,12 +54,14 @@ async def refusal_of(call):
     return caught.value
 
 
-async def test_jobs_end_as_their_programs_do_and_every_request_is_answered(rig):
+async def test_jobs_end_as_their_programs_do_and_every_request_is_answered(rig, tmp_path):
     ann = rig.user("ann")
-    (good,) = await ann.submit("sleep 2", 12, checkpoint_every_s=0.3)
+    (good,) = await ann.submit(f"sleep 2 {tmp_path}/may-end", 12, checkpoint_every_s=0.3)
     (bad,) = await ann.submit("fail 0", 1, retries=1)
     (uncuttable,) = await ann.submit("uncuttable 1000", 1, checkpoint_every_s=0.3)
 
+    await until(ann, good, lambda status: status.checkpoints)
+    (tmp_path / "may-end").touch()
     status = await ended(ann, good)
     assert (status.state, sorted(status.snapshot.sites), status.exit_status) == ("completed", ["a", "b"], 0)
     assert status.checkpoints[0].sites == ["a", "b"]

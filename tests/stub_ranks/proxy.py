@@ -1,6 +1,10 @@
-"""A stub proxy. Its programs are `sleep SECONDS`, `fail SECONDS` and `uncuttable SECONDS`."""
+"""A stub proxy. Its programs are `sleep SECONDS`, `fail SECONDS` and `uncuttable SECONDS`.
+
+With a path as a further word, a program goes on until that file exists.
+"""
 
 import asyncio
+import os
 import secrets
 from dataclasses import dataclass, field
 
@@ -126,7 +130,7 @@ class StubProxy:
 
     async def _lead(self, hosted: _HostedLaunch) -> None:
         launch, incarnation = hosted.launch, hosted.launch.incarnation
-        program, run_s = launch.spec.programs[0].argv
+        program, run_s, *awaited = launch.spec.programs[0].argv
         await hosted.leased.wait()
         try:
             done_s = float(await self._store.reader().get_manifest(launch.resume.root)) if launch.resume else 0.0
@@ -137,6 +141,8 @@ class StubProxy:
         hosted.began_s = now_s() - done_s
         self._report(hosted, orders.Started(incarnation=incarnation))
         await asyncio.sleep(float(run_s) - done_s)
+        while not all(map(os.path.exists, awaited)):
+            await asyncio.sleep(0.05)
         root = await self._write_output(hosted)
         failure = Failure("rank 0 exited with status 3", 3, node=self._name) if program == "fail" else None
         self._report(hosted, orders.Exited(incarnation=incarnation, root=root, sites=[self._site], cause=failure))
