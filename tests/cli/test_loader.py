@@ -4,6 +4,8 @@ import subprocess
 
 import pytest
 
+from tests.end_to_end.test_installed_programs import build
+
 LOADER = "/lib64/ld-linux-x86-64.so.2"
 BUILD = """mkdir lib
 cc -shared -fPIC -xc - -o lib/libanswer.so <<'END'
@@ -23,3 +25,13 @@ def test_the_loader_takes_a_library_path_of_the_jobs(towline, options):
     subprocess.run(["sh", "-ec", BUILD], cwd=towline.cwd, check=True)
     script = f"LD_LIBRARY_PATH= {LOADER} {options} ./model --library-path own"
     assert towline("run", "-n", 1, "--env=LD_LIBRARY_PATH=lib", "--", "sh", "-c", script).stdout.strip() == "42 own"
+
+
+def test_on_one_machine_the_jobs_own_library_path_chooses_the_build(towline, tmp_path):
+    for name in ("linked", "chosen"):
+        build(tmp_path, f"{name}/libz.so.1", f'char made[] = "{name}";', "-shared", "-Wl,-soname,libz.so.1")
+    source = '#include <dlfcn.h>\nint main(void) { puts(dlsym(0, "made") ?: "system"); }'
+    build(towline.cwd, "model", source, tmp_path / "linked/libz.so.1", f"-Wl,-rpath,{tmp_path}/linked")
+    places = "/nowhere", tmp_path / "chosen", "/usr/lib/x86_64-linux-gnu", f"{tmp_path}/linked:{tmp_path}/chosen"
+    script = "; ".join(f"LD_LIBRARY_PATH={place} ./model" for place in places)
+    assert towline("run", "-n", 1, "--", "sh", "-c", script).stdout.split() == ["linked", "chosen", "system", "linked"]

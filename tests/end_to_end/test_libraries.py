@@ -118,6 +118,7 @@ def test_one_programs_private_build_is_its_own_alone(run, top, name):
     build(top, "in/a-prepare", source, top / "private" / name, f"-Wl,-rpath,{top}/private")
     build(top, "in/b-model", source, f"-l:{name}")
     assert run("--", "sh", "-c", "./a-prepare; ./b-model").split() == ["private", "system"]
+    assert run("--", "sh", "-c", "LD_LIBRARY_PATH=/usr/lib/x86_64-linux-gnu ./a-prepare") == "system\n"
 
 
 def test_a_plug_in_gets_a_library_that_it_needs_by_its_path(run, top):

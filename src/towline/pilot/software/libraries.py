@@ -134,14 +134,15 @@ class Search:
             self.replaced.add(name)
             return await self._try(name, self.software.libraries[name], user)
         searched = [os.path.join(self.cwd, directory, name) for directory in user.search_path(self.library_path)]
+        searched = list(self._with_tuned_builds(searched))
         elsewhere = self.software.libraries.get(name)
         system = list(self._with_tuned_builds(self.view.left_behind.system_places(name, elsewhere)))
         at_site, missed = [], []
-        for path in itertools.chain(self._with_tuned_builds(searched), system):
+        for path in itertools.chain(searched, system):
             await self._note_tried(path)
             found, links = self.view.peek(path, own=self.own)
             self.looked_in_job |= self.view.may_change(found, links)
-            if found.where != "site":
+            if found.where != "site" or (path in searched and self._is_submitters_own(found)):
                 if library := await self._try(name, path, user):
                     return library
             elif (was := self.view.was(found.shown, own=self.own)) is Was.FILE and path not in system:
@@ -168,6 +169,13 @@ class Search:
         if self.view.has_own_system or self.own or name not in user.linkage.needed:
             return False
         return self.view.peek(user.path, own=False)[0].where == "site"
+
+    def _is_submitters_own(self, found: Found) -> bool:
+        """Where a job was submitted, the site's files are the submitter's. A bundle of version 1 may be anywhere."""
+        left_behind = self.view.left_behind
+        if left_behind.is_surveyed or self.software.version == 1 or left_behind.is_searched_by_site(found.shown):
+            return False
+        return os.path.exists(found.real)
 
     def _submitter_had(self, path: str) -> bool:
         if not self.view.left_behind.is_surveyed:
