@@ -57,7 +57,7 @@ long shim_execute(const char *path, const char *given, char *const *argv, char *
 const char *shim_program(void);
 /* What /proc/self/exe is to show, for a site's program too. */
 const char *shim_executable(void);
-/* Whether a path, as the program knows it, names some process's `exe` in /proc. */
+/* If a path, as the program knows it, names some process's `exe` in /proc: that one's id on this node. Otherwise 0. */
 int shim_is_program_link(int at, const char *path);
 /* If it does and the kernel would follow it to another file, this puts the program's path into `out`, as readlink
  * does. Otherwise it returns 0, or -errno where the program cannot be told. `out` may be `path`. */

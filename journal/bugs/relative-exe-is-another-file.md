@@ -13,6 +13,6 @@ If the kernel shows the loader or the restorer and nothing names the program, th
 
 **Found on the way.** A cut that fell while the current directory was `/proc/PID` was restored into the folder of that number on the new node, which is nobody's or a stranger's. Such a cut is now put off.
 
-**Limit.** Only a process's own link is checked for a program that has been replaced. Another's is followed by name.
+**Later.** Another process's link is [checked for a replaced program too](other-processes-exe-is-its-replacement.md).
 
 **Test.** `tests/end_to_end/test_process_identity.py`.

@@ -296,27 +296,9 @@ __attribute__((noinline)) static long make_link(struct call *call) {
     return result == -EXDEV ? link_inward(a[0], (char *)a[1], a[2], (char *)a[3], a[4]) : result;
 }
 
-/* The program's file, as `stat` showed it at the start. Its number is the same on every node. */
-static struct stat own_program;
-
-/* A link to the process's executable is followed by the program's name, which may have come to mean another file. */
-__attribute__((noinline)) static int leads_to_replaced_program(int at, const char *link) {
-    static const char reason[] = "towline: a program used its own /proc/PID/exe after its file was replaced or "
-                                 "removed. Leave the file in place while it runs\n";
-    char program[PATH_MAX / 4] = "";
-    struct stat now;
-    if (!own_program.st_ino || readlinkat(at, link, program, sizeof program - 1) < 0 || strcmp(program, shim_program()))
-        return 0;
-    if (!stat(program, &now) && now.st_ino == own_program.st_ino && now.st_size == own_program.st_size &&
-        !memcmp(&now.st_mtim, &own_program.st_mtim, sizeof now.st_mtim))
-        return 0;
-    SYS(write, STDERR_FILENO, reason, strlen(reason));
-    return 1;
-}
-
 /* The kernel takes the loader or the restorer for a process's executable. The link is read through this library. */
 __attribute__((noinline)) static long execute_link(struct call *call) {
-    if (leads_to_replaced_program(AT_FDCWD, (char *)call->arg[0])) return -ENOENT;
+    if (access((char *)call->arg[0], F_OK) && errno == ESTALE) return -ESTALE; /* see replaced_program.c */
     char program[PATH_MAX / 4] = "", kernels[sizeof program] = "";
     long length = readlink((char *)call->arg[0], program, sizeof program);
     SYS(readlink, call->arg[0], kernels, sizeof kernels - 1);
@@ -340,9 +322,6 @@ __attribute__((always_inline)) static inline long make_call(struct call *call, i
     if (call->number == SYS_bind && bind_if_abstract(call)) return call->result;
     if (call->number == SYS_execve) bring_for_loader((char *)call->arg[0], (char **)call->arg[1]);
     if (call->number == SYS_execve && is_link_to_executable(AT_FDCWD, (char *)call->arg[0])) return execute_link(call);
-    if (call->number == SYS_openat && is_link_to_executable(call->arg[0], (char *)call->arg[1]) &&
-        leads_to_replaced_program(call->arg[0], (char *)call->arg[1]))
-        return -ENOENT;
     if (call->number == SYS_openat && batch_script_path) redirect_batch_script(call);
     if (host_name_call && host_name_call(call->number, call->arg, &call->result)) return call->result;
     return needs_no_mapping(call) ? make_path_call(call) : with_mapped_paths(call, make_path_call);
@@ -530,8 +509,4 @@ __attribute__((constructor)) EXPORT void files_start(int count, char **arguments
     notes_dates = shim_notes_dates();
     patch_libc();
     SYS(setrlimit, RLIMIT_CORE, &(struct rlimit){0}); /* the kernel would write a core file unseen */
-}
-
-__attribute__((constructor)) static void note_own_program(void) {
-    if (file_table && *shim_program()) stat(shim_program(), &own_program);
 }

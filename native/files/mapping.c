@@ -25,6 +25,7 @@ struct walk {
     int reads; /* the call may list the directory where the walk ends */
     int may_ask; /* about a path beside the mounts, which the job may have brought with its software */
     int may_change; /* the walk has been where the job can change names, so its result cannot be remembered */
+    int program_of; /* this node's id of the process whose `exe` the walk has followed */
 };
 
 static int is_at(struct walk *walk, uint32_t kind) { return walk->own_row && walk->own_row->kind == kind; }
@@ -124,6 +125,7 @@ static long follow_to_program(struct walk *walk) {
     if (put_real(walk, 0, walk->rest)) return -ENAMETOOLONG;
     if (strcmp(basename(walk->out), "exe")) return 0;
     walk->may_change = 1;
+    int pid = shim_is_program_link(walk->at, walk->given ?: walk->out);
     long length = shim_linked_program(walk->at, walk->given ?: walk->out, walk->out, walk->room);
     if (length <= 0) return length;
     if (length == walk->room) return -ENAMETOOLONG;
@@ -131,6 +133,7 @@ static long follow_to_program(struct walk *walk) {
     memmove(walk->out, walk->out + prefix, length - prefix);
     walk->rest += strlen(walk->rest);
     walk->differs = walk->may_ask = 1;
+    walk->program_of = pid;
     return follow_link(walk, length - prefix) ?: 1;
 }
 
@@ -253,6 +256,8 @@ static int map(struct walk *walk, int at, const char *path, enum use use) {
         return end_on_the_way(walk, use) ?: REWRITTEN | RESOLVED;
     int is_whole_directory = walk->mount && walk->mount == walk->own_row && walk->mount->is_fixed && use == NAMES;
     if ((error = put_real(walk, walk->mount, has_arrived && is_whole_directory ? "/." : walk->rest))) return error;
+    int may_be_replaced = walk->program_of && (walk->mount || is_changeable(walk->shown, walk->length));
+    if (may_be_replaced && is_replaced_program(walk->program_of, walk->out)) return -ESTALE;
     return RESOLVED | (walk->mount ? IN_MOUNT : 0) | (walk->differs ? REWRITTEN : 0);
 }
 

@@ -301,7 +301,7 @@ static int owner_of_given_link(int at, const char *path) {
 
 int shim_is_program_link(int at, const char *path) {
     shim_enter();
-    int result = owner_of_given_link(at, path) != 0;
+    int result = owner_of_given_link(at, path);
     shim_leave();
     return result;
 }

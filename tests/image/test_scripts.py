@@ -1,6 +1,7 @@
 """Scripts as people write them, under real proxies, moved between two nodes until they end."""
 
 import asyncio
+import shutil
 import subprocess
 import sys
 
@@ -316,3 +317,19 @@ async def test_a_program_finds_itself_after_a_move(tmp_path, how):
 async def test_a_program_that_runs_or_reads_itself_never_gets_another(tmp_path, command, how):
     printed = await uses_itself_after(tmp_path, command, how)
     assert "after its file was replaced or removed. Leave" in printed and "version" not in printed
+
+
+@pytest.mark.parametrize("command", ["chmod 700 model", "mv new model", "mv model old; cp new model"])
+async def test_another_process_never_gets_the_file_that_has_replaced_a_program(tmp_path, command):
+    (inputs := tmp_path / "inputs").mkdir()
+    shutil.copy("/bin/sleep", inputs / "model"), shutil.copy("/bin/true", inputs / "new")
+    script = f"""[ $PMI_RANK = 1 ] && exit
+./model 1000 &
+until readlink /proc/$!/exe | grep -q model && grep -q board /proc/$!/maps; do sleep 0.1; done
+ln -s /proc/$!/exe link; {command}; sleep 0.3
+for name in /proc/$!/exe link; do cmp -s $name /bin/sleep; echo $?; done 2>said
+kill $!"""
+    printed, directory, _ = await run_with_moves(tmp_path, inputs, "bash", "-c", script)
+    is_replaced = "mv" in command
+    assert len(statuses := printed.split()) == 2 and set(statuses) <= ({"0", "2"} if is_replaced else {"0"})
+    assert (directory / "said").read_text().count("after its file was replaced") == statuses.count("2")
