@@ -106,7 +106,7 @@ long on_map(struct call *call) {
     if (!entry && writes && S_ISREG(status.st_mode) && status.st_nlink)
         return consent_for_path(call, (struct request){WRITE_OUTSIDE}, call->arg[4], "") ?: PASS;
     if (!entry) return PASS;
-    if (writes) return need(call, (struct request){UNSUPPORTED, entry->id, .detail = SHARED_MAPPING});
+    if (writes) return need(call, (struct request){UNSUPPORTED, entry->id, 0, status.st_size, SHARED_MAPPING});
     if (!file_table->alone && !(entry->flags & MAPPED)) return need(call, (struct request){MAP, entry->id});
     hold(call, &entry->lock);
     file_table->mapped_marks[slot_number(file_table, entry)] = 1;

@@ -240,3 +240,12 @@ async def test_make_is_only_told_that_it_cannot_have_a_named_pipe(job):
     (a,) = await job.start(1)
     printed = await a.shell("(LC_ALL=C exec -a make mkfifo $TMPDIR/GMfifo1) 2>&1 || :")
     assert "Operation not permitted" in printed and not job.failures
+
+
+async def test_astropy_and_joblib_are_only_told_that_what_they_try_first_does_not_work(job):
+    (a,) = await job.start(1)
+    await a("os.write(fd := __import__('tempfile').mkstemp()[0], b' ')")
+    assert (await a.attempt("__import__('mmap').mmap(fd, 1)")).errno == errno.ENODEV
+    folder = f"/dev/shm/joblib_memmapping_folder_7_{secrets.token_hex(8)}"
+    assert (await a.attempt("os.makedirs(path)", path=folder)).errno == errno.EROFS
+    await job.cut()

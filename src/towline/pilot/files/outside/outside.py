@@ -17,6 +17,7 @@ from towline.store.paged.names import TOPS
 
 _KERNEL = (b"/dev/", b"/proc/", b"/sys/")
 _SHARED_MEMORY = b"/dev/shm/"
+_OPTIONAL_IN_MEMORY = re.compile(rb"/dev/shm/joblib_memmapping_\w+")  # its maker then turns to $TMPDIR
 _ANY_CACHE = re.compile(rb"/(__pycache__|\.cache|\.config|var/cache|compiled/v\d+\.\d+)(/|$)")
 
 
@@ -81,6 +82,8 @@ class Outside:
         if makes_real_folder and CACHES_FOLDER.fullmatch(os.fsdecode(real_path)):
             return 0  # only the next call shows whether a known cache is being made, or a place for a result
         if not certain or KNOWN_CACHE.fullmatch(os.fsdecode(real_path)):  # its owner does without
+            return errno.EROFS
+        if _OPTIONAL_IN_MEMORY.fullmatch(real_path):
             return errno.EROFS
         if self._is_only_noted(real_path):
             self.note_refused(real_path)

@@ -47,6 +47,10 @@ _UNSUPPORTED = (
     (errno.ENOSPC, "the program made a file in {}, but a job may have only {:,}. Remove or pack some."),
 )
 _FALL_BACK_ON_PIPES = {b"make", b"gmake"}  # from 4.4 it tries a named pipe for -j, and then takes an ordinary one
+_TRIAL_FILE_BYTES = 1  # a library, such as astropy, maps so small a file only to learn whether that works here
+_NO_SHARED_MAPPINGS = (
+    "the program tried to map a file of one byte for writing with MAP_SHARED, and was told that this is not supported."
+)
 
 
 class Request(NamedTuple):
@@ -141,7 +145,9 @@ class Requests:
 
     async def _refuse(self, request: Request) -> int:
         code, text = _UNSUPPORTED[request.detail]
-        if code != errno.EPERM or _FALL_BACK_ON_PIPES.isdisjoint(program_names(request.thread)):
-            path, most_files = self._replica.model.path(request.file_id), self._replica.file_table.header.most_files
+        path, most_files = self._replica.model.path(request.file_id), self._replica.file_table.header.most_files
+        if code == errno.ENODEV and request.end == _TRIAL_FILE_BYTES:
+            self._context.note(_NO_SHARED_MAPPINGS)
+        elif code != errno.EPERM or _FALL_BACK_ON_PIPES.isdisjoint(program_names(request.thread)):
             self._context.fail(text.format(readable(path), most_files))
         return -code
