@@ -1,10 +1,11 @@
-# A job cannot write in a folder that was made to hold a dataset
+# A job could not write in a folder that was made to hold a dataset
 
-Open. The job fails and names the folder, but wrongly calls it "part of a dataset".
+**Fixed.** The job failed and named the folder, but wrongly called it "part of a dataset".
 
 A site's path for a dataset is `data/era` in the input directory, and the submitter has no `data`. The job runs `mkdir -p data; cat data/era/rain > data/copy`.
 
-`pilot/files/cuts/dataset_records.py` makes the missing folders on the way with a dataset's ids, and such an id forbids changes.
-A fix would give those inside the input directory ordinary ids, and must decide whether they come back with the output.
+**Cause.** `pilot/files/cuts/dataset_records.py` made the missing folders on the way with a dataset's ids, and such an id forbids changes.
 
-**Test.** `tests/known_issues/test_datasets.py`.
+**Fix.** They get ids of their own. At its first change such a folder becomes the job's, with those above it, and comes back with the output. Ordinary ids would have put an empty folder into every output.
+
+**Test.** `test_a_folder_that_was_made_to_hold_it_comes_back_only_if_the_job_changes_it` in `tests/end_to_end/test_datasets.py`.

@@ -9,6 +9,7 @@ import subprocess
 
 import pytest
 
+from tests.support.command import TOWLINE
 from tests.support.lab import running_lab, site, trace, wait_until
 from tests.support.scenario import files_of
 from towline.client import Client, Job, Refusal
@@ -170,6 +171,35 @@ def test_later_legs_and_jobs_that_take_files_have_it_too_even_inside_the_input_d
     assert era.output_of(era.submit("cat hist era/1990/rain", input_from=f"{second}:*")) == era.rain * 3
     era.client.fetch(second, tmp_path / "out")
     assert "era" not in os.listdir(tmp_path / "out")
+
+
+def test_links_into_one_inside_the_input_directory_lead_there_from_any_copy(make, tmp_path):
+    era = make()
+    era.here = era.west.parents[1]
+    script = "mkdir d; ln -s ../data/era/1990/rain d/a; ln -s $PWD/data/era b; ln -s d/a c; ln -s data/none e"
+    era.output_of(job := era.submit(script))
+    for there in (tmp_path / "far/away", era.here):
+        era.client.fetch(job, there)
+        assert {(there / name).read_text() for name in ("d/a", "b/latest/rain", "c")} == {era.rain}
+        assert os.readlink(there / "e") == "data/none"
+    assert os.readlink(era.here / "d/a") == "../data/era/1990/rain"
+
+
+@pytest.mark.parametrize("changes", [False, True])
+def test_a_folder_that_was_made_to_hold_it_comes_back_only_if_the_job_changes_it(lab, make, tmp_path, changes):
+    era = make()
+    work = "mkdir -p west/data; cat west/data/era/1990/rain" + " >west/data/copy" * changes
+    job = f"{TOWLINE} run -n 2 --dataset {era.name} -- bash -ec '[ $PMI_RANK = 1 ] || exit 0; {work}'"
+    look = "cat west/data/copy; ls -d ??st/ ??st/*/* 2>&-"
+    script = f"mount -t tmpfs none {tmp_path} && cd {tmp_path} && {job} && {{ {look}; :; }}"  # empty for the submitter
+    command = ["unshare", "--map-root-user", "--mount", "sh", "-c", script]
+    done = subprocess.run(command, env=lab.env, stdin=subprocess.DEVNULL, capture_output=True, text=True)
+    assert (done.returncode, done.stdout) == (0, era.rain + "west/\nwest/data/copy\n" * changes), done.stderr
+
+
+def test_a_folder_above_it_is_still_outside_the_job(make):
+    era = make()
+    assert "outside its working directory" in era.failure_of(era.submit(f"touch {era.west}/../new"))
 
 
 def test_what_cannot_be_right_is_refused_and_the_doctor_says_so_too(lab, make):

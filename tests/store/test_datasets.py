@@ -147,6 +147,18 @@ def service_for(tmp_path, lease_s=60.0, **paths):
     return DatasetService(fleet, tmp_path / "store", room), deployment.timing
 
 
+async def test_a_read_takes_an_empty_mount_point_for_a_site_out_of_reach(data, tmp_path):
+    service, _ = service_for(tmp_path, era=data)
+    request = ReadDataset(name="era", path=b"/winds", number=0, digest=digest_of(b"westerly"), only_there=True)
+    for away, code in ((data / "renamed", "moved"), (tmp_path / "away", "unreachable")):
+        (data / "winds").rename(away)
+        with pytest.raises(StoreError) as caught:
+            await service._pieces.read(request)
+        assert caught.value.code == code
+        away.rename(data / "winds")
+    assert await service._pieces.read(request) == b"westerly"
+
+
 async def outcome_of_survey(service, name):
     request = SurveyDataset(name=name, ticket=random.randbytes(8).hex())
     try:

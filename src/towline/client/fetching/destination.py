@@ -141,6 +141,7 @@ async def write_job(
             patterns=fetch.patterns,
             is_written_directory=part.is_written_directory,
             had_in=had_in if is_own_place else None,
+            datasets=fetch.datasets,
         )
         attempts, contents = 0, Contents([*filter(None, [inputs_reader]), reader])
         edited, diverged, replaced = set[bytes](), set[bytes](), set[bytes]()

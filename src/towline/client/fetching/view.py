@@ -8,6 +8,7 @@ the link.
 
 import contextlib
 import enum
+import functools
 import os
 import stat
 from collections import defaultdict
@@ -116,14 +117,18 @@ class View:
         patterns: Patterns | None = None,
         is_written_directory: bool = False,
         had_in: Callable[[bytes], Mapping[int, Had]] | None = None,
+        datasets: Collection[str] = (),
     ) -> None:
-        """For an update, `had_in` says what a folder has had of the jobs whose changes the inputs hold."""
+        """For an update, `had_in` says what a folder has had of the jobs whose changes the inputs hold.
+
+        `datasets` are the directories of the sites' copies.
+        """
         paths = inputs.paths
         self.directory = paths.directory if paths else destination
         self.is_submitted_directory = paths is not None and paths.directory == destination
         self.root_modes = (paths.mode, output.paths.mode) if paths and output.paths else None
         self._destination, self._paths = destination, paths
-        self._targets = set(paths.targets if paths else ())
+        self._targets, self._datasets = set(paths.targets if paths else ()), set(map(os.fsencode, datasets))
         self.before = items_of(inputs, self.directory)
         self.after = self.before if output is inputs else items_of(output, self.directory, self.before)
         self._supplied, self._given = set(inputs.supplied), set(inputs.given)
@@ -365,6 +370,16 @@ class View:
 
         return follow_links(path, text_at)
 
+    @functools.cached_property
+    def _inner_datasets(self) -> set[bytes]:
+        """Those that this machine has in the submitted directory."""
+        tops = filter(self._is_inside, map(os.path.realpath, self._datasets))
+        return {top for top in tops if top not in self.before and top not in self.after and os.path.exists(top)}
+
+    def _is_in_inner_dataset(self, path: bytes) -> bool:
+        is_lacking = self._is_inside(path) and path not in self.after
+        return is_lacking and any(is_within(path, top) for top in self._inner_datasets)
+
     def _stays_inside(self, path: bytes, text: bytes) -> bool:
         """Whether a link with this text leads to the same file in a copy of the directory."""
         names = [name for name in text.split(b"/") if name not in (b"", b".")]
@@ -412,7 +427,7 @@ class View:
             real, path = (todo or copied_links).pop()
             link, end = self._link_at(path), self._resolve(path)
             assert link
-            if end in self._dropped:  # a folder of results
+            if end in self._dropped or (not keep_text and self._is_in_inner_dataset(end)):  # no copy holds these
                 point(real, end, link.mtime_ns)
                 continue
             if self._stays_inside(path, link.target) or (keep_text and self._is_inside(path) and end not in changed):

@@ -20,6 +20,9 @@ SHOWN_ROOT = b"/dev/fd/800"  # how the job's processes reach ROOT; ROOT_PATH in 
 FIRST_INPUT_ID = 16  # the inputs are numbered from here, in the order of their tree
 MOST_INPUTS = 1 << 24  # a file that the job makes has a random id of 63 bits
 DATASET_IDS = range(1 << 25, 1 << 26)
+ABOVE_DATASET_IDS = DATASET_IDS[
+    -(1 << 20) :
+]  # of folders made to hold one. They become the job's own if it changes them
 
 
 def is_of_dataset(file_id: int, changed_ns: int) -> bool:

@@ -12,7 +12,7 @@ from towline.store.api import invalid
 from towline.store.datasets.addresses import ALL_PIECES, ONLY_PIECE, Address
 from towline.store.datasets.listing import decode_listing
 from towline.store.in_place import PIECE_BYTES
-from towline.store.paged.names import DATASET_IDS, ROOT, path_in_job
+from towline.store.paged.names import ABOVE_DATASET_IDS, DATASET_IDS, ROOT, WORK, path_in_job
 from towline.store.paged.records import Piece, Record, check_records
 
 
@@ -21,7 +21,7 @@ class DatasetRecords:
         """`records` are the inputs', and it adds to them."""
         self._records, self._inside = records, input_directory + b"/"
         self._named = {link: record for record in records.values() for link in record.links}
-        self._ids = itertools.count(DATASET_IDS.start)
+        self._ids, self._ids_above = itertools.count(DATASET_IDS.start), iter(ABOVE_DATASET_IDS)
 
     def add(self, use: DatasetUse, listing: bytes) -> None:
         """Each path gets all the names, since `find`, `tar` and `cp -r` would not enter a link to another."""
@@ -34,7 +34,8 @@ class DatasetRecords:
             parent, _, name = each.path.rpartition(b"/")
             if each.path and parent not in directories:
                 raise invalid(f"invalid list of a dataset: {each.path[:200]!r} is in no directory")
-            record = self._make((directories[parent], name) if each.path else self._free_place(use, top), each)
+            link = (directories[parent], name) if each.path else self._free_place(use, top)
+            record = self._make(next(self._ids), link, each)
             if stat.S_ISDIR(each.mode):
                 directories[each.path] = record.id
             elif each.size_bytes:
@@ -42,9 +43,9 @@ class DatasetRecords:
                 address = Address(use.name, each.content.hex(), number, each.path)
                 record.size, record.pieces = each.size_bytes, [Piece(0, each.size_bytes, str(address))]
 
-    def _make(self, link: tuple[int, bytes], listed: Listed) -> Record:
+    def _make(self, file_id: int, link: tuple[int, bytes], listed: Listed) -> Record:
         mode = listed.mode & ~(stat.S_ISUID | stat.S_ISGID)
-        record = Record(next(self._ids), mode, (link,), listed.mtime_ns, listed.mtime_ns, listed.mtime_ns)
+        record = Record(file_id, mode, (link,), listed.mtime_ns, listed.mtime_ns, listed.mtime_ns)
         record.target = listed.content if stat.S_ISLNK(listed.mode) else b""
         check_records([record])
         self._records[record.id] = record
@@ -61,7 +62,8 @@ class DatasetRecords:
         parent = ROOT
         for name in way:
             if (link := (parent, name)) not in self._named:
-                self._named[link] = self._make(link, Listed(name, stat.S_IFDIR | 0o755))
+                folder = Listed(name, stat.S_IFDIR | 0o755, mtime_ns=self._records[WORK].mtime_ns)
+                self._named[link] = self._make(next(self._ids_above), link, folder)
             if not stat.S_ISDIR(self._named[link].mode):
                 return None
             parent = self._named[link].id

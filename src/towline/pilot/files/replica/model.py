@@ -14,7 +14,7 @@ from towline.pilot.files.replica.counted_writes import CountedWrites
 from towline.pilot.files.replica.spans import END, Spans
 from towline.protocol.base import Digest
 from towline.store.api import is_in_place
-from towline.store.paged.names import ROOT, SCRATCH, UNLINKED, is_input, is_of_dataset
+from towline.store.paged.names import ABOVE_DATASET_IDS, ROOT, SCRATCH, UNLINKED, is_input, is_of_dataset
 
 MOST_NAMELESS_INPUT_BYTES = 32 << 20  # in all, of the inputs that are kept after the job has changed and removed them
 _PAGE_BYTES = 4096
@@ -332,7 +332,10 @@ class Model:
     def _note_changed(self, file_id: int, time_ns: int) -> Inode:
         inode = self.to_change(file_id)
         if is_of_dataset(file_id, inode.changed_ns):
-            raise ChangedDataset(self.path(file_id))
+            if file_id not in ABOVE_DATASET_IDS:
+                raise ChangedDataset(self.path(file_id))
+            if inode.links and (parent := inode.links[0][0]) in ABOVE_DATASET_IDS:  # the output needs that one too
+                self._note_changed(parent, self.inodes[parent].btime_ns or 1)
         if time_ns > inode.changed_ns:
             inode.changed_ns = time_ns
         if time_ns > self.latest_ns:

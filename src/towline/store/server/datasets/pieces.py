@@ -6,6 +6,7 @@ with a chunk, knowing the hash is the right to read.
 
 import asyncio
 import contextlib
+import os
 from weakref import WeakValueDictionary
 
 from msgspec.structs import astuple
@@ -95,8 +96,15 @@ class Pieces:
             return error if error.code == "unreachable" else StoreError(str(error), "moved")
         except OSError as error:
             return StoreError(f"the dataset {request.name} at {self._site} cannot be read: {error.strerror}")
+        with closing(at):
+            result = self._read_below(at, request, place)
+            if isinstance(result, StoreError) and _shows_nothing(at):
+                return self._places.seems_unmounted(request.name, top, "is empty or cannot be listed")
+        return result
+
+    def _read_below(self, at: int, request: ReadDataset, place: str) -> bytes | StoreError:
         try:
-            with closing(at), closing(site_files.open_file(at, request.path)) as fd:
+            with closing(site_files.open_file(at, request.path)) as fd:
                 data = site_files.read_piece(fd, request.number)
         except (FileNotFoundError, NotADirectoryError):
             return StoreError(f"{place} is gone", "moved")
@@ -105,3 +113,9 @@ class Pieces:
         except OSError as error:
             return StoreError(f"{place} cannot be read: {error.strerror}")
         return data if digest_of(data) == request.digest else StoreError(f"{place} has changed", "moved")
+
+
+def _shows_nothing(at: int) -> bool:
+    with contextlib.suppress(OSError), closing(os.open(".", os.O_RDONLY, dir_fd=at)) as fd, os.scandir(fd) as names:
+        return next(names, None) is None
+    return True
