@@ -19,3 +19,8 @@ A model that wrote none of the changes read each line that these tests lost or c
 - `test_the_hub_never_grants_clashing_tokens_and_leaves_nobody_waiting` moved to `test_relay.py`. It has the same assertions, over trees of random shapes, and also checks drops.
 - `test_so_is_one_of_a_log_that_another_node_writes_without_notice` hung once. A claimed write was still unsent, and applying it found the raw read and failed the job before the test's cut had settled.
   The test now flushes each write, and asserts that the claim exists.
+
+## With purges as the node's fault
+
+`test_a_purge_of_an_unchanged_file_stops_the_next_cut` expected the job to fail, which was [the bug](../bugs/purge-by-age-takes-running-jobs-input.md). It still demands that the cut is refused, and now that the
+incarnation is broken off with the file's name, and that the job does not fail.

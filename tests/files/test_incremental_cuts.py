@@ -205,7 +205,7 @@ async def test_a_purge_of_an_unchanged_file_stops_the_next_cut(job, is_restored)
     (job.spaces[1].cwd / "a/50").unlink()
     with pytest.raises(CannotCut, match="a/50 was removed"):
         await job.cut()
-    job.failures.pop()
+    assert "a/50 was removed" in job.breaks.pop()
 
 
 TRUNCATE_BY_NEW_CODE = """

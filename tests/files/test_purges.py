@@ -1,14 +1,20 @@
 """A purge of scratch space finds nothing old in a job's directory, and a raw read still shows on an old kernel."""
 
+import asyncio
 import os
 import time
 
 import pytest
 
 from tests.files.test_unobserved import raw  # noqa: F401
+from tests.support.lab import wait_until
+from tests.support.rig import Rig
 from towline.pilot import access_times
 from towline.pilot.contracts import CannotCut
 from towline.pilot.files.tracing import filters, unwatched
+from towline.pilot.software.bundles import BundleFiles, unpack_bundle
+from towline.protocol.causes import NodeFault
+from towline.protocol.orders import Broken
 
 HOUR_S, DAY_S = 3600, 86400
 
@@ -73,3 +79,34 @@ async def test_files_that_have_lain_for_weeks_are_renewed_and_keep_their_other_t
     for path, read_at_s in times_s.items():
         assert path.stat().st_mtime_ns == 123
         assert access_times.is_unread(path.stat()) == (read_at_s == long_ago_s)
+
+
+@pytest.mark.parametrize("end", ["cat grid.nc", "cat grid.nc || true"])
+async def test_the_node_and_not_the_program_is_blamed_for_an_input_that_a_purge_took(tmp_path, end):
+    (inputs := tmp_path / "inputs").mkdir()
+    (inputs / "grid.nc").write_text("grid")
+    async with Rig(tmp_path) as rig:
+        script = f"cat grid.nc; touch ready; while [ -e grid.nc ]; do sleep 0.05; done; {end}"
+        run = rig.launch(await rig.spec(1, "sh", "-c", script, inputs=inputs), await rig.add_nodes("a"))
+        await asyncio.to_thread(wait_until, lambda: any(rig.home.path.rglob("ready")))
+        next(rig.home.path.rglob("ready")).with_name("grid.nc").unlink()
+        cause = (await run.report(Broken)).cause
+        assert isinstance(cause, NodeFault) and "grid.nc was removed from the node's disk" in str(cause)
+
+
+async def test_software_that_a_purge_took_stops_the_next_cut(job, tmp_path):
+    (software := tmp_path / "software/root/opt").mkdir(parents=True)
+    (software / "module.py").write_text("old"), (software / "unused.py").write_text("old")
+    (tmp_path / "rig").mkdir()
+    async with Rig(tmp_path / "rig") as rig:
+        tree, reader = (await rig.spec(1, "true", inputs=software.parents[1])).inputs, rig.store.reader(["a"])
+        files = BundleFiles(await unpack_bundle(tree, reader, tmp_path / "cache"), reader)
+        await files.bring("root/opt/module.py")
+        await files.close()
+    await job.start(1)
+    job.spaces[0].audit_software(files.find_lost)
+    await job.cut()
+    (files.path / "root/opt/module.py").unlink()
+    with pytest.raises(CannotCut):
+        await job.cut()
+    assert job.breaks.pop().startswith("/opt/module.py was removed from the node's disk")

@@ -181,6 +181,9 @@ class Workspace(_Part):
     def may_have_been_signalled(self, since_s: float) -> bool:
         return False
 
+    async def find_purged(self) -> str | None:
+        return None
+
     def prepare_output(self) -> None:
         pass
 

@@ -29,6 +29,16 @@ class Unseen(CannotFollow):
         )
 
 
+class Purged(CannotFollow):
+    """The one kind that is the node's fault, so the job restarts."""
+
+    def __init__(self, path: bytes) -> None:
+        super().__init__(
+            f"{readable(path)} was removed from the node's disk, and not by the job. If a purge took it, set the site's"
+            " node_path to a disk that is not purged by modification time"
+        )
+
+
 class NoLongerInPlace(CannotFollow):
     def __init__(self, path: bytes, why: str) -> None:
         super().__init__(f"{readable(path)} cannot be read: {why}")

@@ -8,7 +8,7 @@ import functools
 import glob
 import logging
 import os
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 
 from towline.host.heap import release_unused_memory
@@ -30,7 +30,7 @@ from towline.pilot.files.cuts.last_set import versions_to_keep
 from towline.pilot.files.cuts.layout import LaidOut, lay_out
 from towline.pilot.files.cuts.parts import PART_VERSION, Facts
 from towline.pilot.files.cuts.saved_files import SavedFiles, get_inputs, get_saved
-from towline.pilot.files.errors import CannotFollow, Unseen, disk_is_full
+from towline.pilot.files.errors import CannotFollow, Purged, Unseen, disk_is_full
 from towline.pilot.files.outside.identities import Identities
 from towline.pilot.files.outside.outside import Outside
 from towline.pilot.files.outside.outside_inputs import NOT_DATA, OutsideInputs
@@ -305,6 +305,18 @@ class Workspace:
         """Has `stat` show the bundle's files as its tree has them, and not as this node has made them."""
         self._identities.set_bundle(bundle, entries)
 
+    def audit_software(self, find_lost: Callable[[], Awaitable[bytes | None]]) -> None:
+        """`find_lost` names a file of the job's software that has gone from this node."""
+        self._cuts.audit.find_lost_software = find_lost
+
+    async def find_purged(self) -> str | None:
+        """Says which of the job's files has been taken from this node, if any. A program may have failed for that."""
+        try:
+            await self._cuts.audit.check_names()
+        except CannotFollow as error:  # any other kind is for the next cut to report
+            return str(error) if isinstance(error, Purged) else None
+        return None
+
     def add_glibcs(self, paths: Iterable[bytes]) -> None:
         """Takes note of the loaders and C libraries among these files, before processes that run on them start."""
         self._glibc_calls.add(paths)
@@ -491,6 +503,8 @@ class Workspace:
         self._reported = error
         if isinstance(error, Unseen) and self._replica.file_table.names.torn:
             self._context.break_off("a process was killed while it changed a name in the working directory")
+        elif isinstance(error, Purged):
+            self._context.break_off(str(error))
         elif isinstance(error, CannotFollow):
             self._context.fail(str(error))
         elif isinstance(error, OSError) and error.errno in (errno.ENOSPC, errno.EDQUOT):

@@ -414,6 +414,8 @@ class NodeIncarnation:
         is_seen_by_script = self._spec.batch and isinstance(verdict, Failure)  # which may go on with less
         if is_seen_by_script and (ailment := await self._node_resources.health.examine()):
             verdict = Loss(f"{verdict}\nIts node is sick: {ailment.text}", NodeFault)
+        if isinstance(verdict, Failure) and (purged := await self.files.find_purged()):
+            verdict = Loss(purged, NodeFault)
         if not isinstance(verdict, Loss):
             return msgspec.structs.replace(verdict, process=ending.rank)
         if self._state.failure is None:

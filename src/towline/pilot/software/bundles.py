@@ -147,6 +147,12 @@ class BundleFiles:
             await asyncio.shield(self._under_way[name])
         self._here.add(name)
 
+    async def find_lost(self) -> bytes | None:
+        """The submitter's path of a file that was fetched, and has gone from the disk since."""
+        files = [name for name in self._here if isinstance(self.entries.get(name), File | HardLink)]
+        lost = (os.fsencode(name.removeprefix(COPIES)) for name in files if not os.path.lexists(f"{self.path}/{name}"))
+        return await asyncio.to_thread(next, lost, None) if files else None
+
     def make_directory(self, name: str) -> None:
         if name not in self._here:
             os.makedirs(f"{self.path}/{name}", exist_ok=True)

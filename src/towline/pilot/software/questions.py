@@ -137,6 +137,7 @@ class JobSoftware:
         self.library_dirs = [context.run_dir.unchecked / SHARED_LINKS]
         (context.run_dir / _ANSWERS).mkdir()
         job.show_as_submitted(bundle, self._files.entries)
+        job.audit_software(self._files.find_lost)
         job.follow_raw_calls(self._find_for_raw_call, [bytes(bundle / loader) for loader in software.loaders.values()])
         if software.iconv_modules:
             (context.run_dir / ICONV_LINK).symlink_to(f"{bundle}/{COPIES}{software.iconv_modules}")

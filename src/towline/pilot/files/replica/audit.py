@@ -15,11 +15,11 @@ import asyncio
 import contextlib
 import os
 import stat
-from collections.abc import Iterable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 
 from towline.host.layouts.files import INCOMPLETE
 from towline.host.tasks import batches
-from towline.pilot.files.errors import Unseen
+from towline.pilot.files.errors import Purged, Unseen
 from towline.pilot.files.replica.mounts import COPY
 from towline.pilot.files.replica.replica import Replica
 from towline.pilot.files.replica.watches import Watches, is_local
@@ -37,6 +37,7 @@ class Audit:
         self._may_watch = level >= Since.DEFERRED_FILES and is_local(replica.root_fd)
         # By directory: its path, and its inode and change time on the disk when its names were last known to be right.
         self._listed: dict[int, tuple[bytes, tuple[int, int]]] = {}
+        self.find_lost_software: Callable[[], Awaitable[bytes | None]] | None = None
 
     def note_laid_out(self, directories: Mapping[int, bytes]) -> None:
         now_ns = self._disks_time_ns()
@@ -47,6 +48,7 @@ class Audit:
         """Raises CannotFollow. The processes may run on meanwhile."""
         if self._replica.fault:
             raise self._replica.fault
+        await self._check_software()
         replica = self._replica
         sees_all = self._may_watch and not (replica.file_table.header.unwatched or replica.has_raw_users)
         if not (watches := sees_all and len(replica.slots) >= _WATCH_FROM_FILES):
@@ -66,6 +68,20 @@ class Audit:
             raise
         finally:
             replica.renamed = None
+
+    async def check_names(self) -> None:
+        """Like `run`, but it looks only for names that have come or gone. It may be called while a cut's audit runs."""
+        await self._check_software()
+        for count, directory in enumerate(sorted(self._replica.model.directories)):
+            if count % _FILES_PER_TURN == 0:
+                await asyncio.sleep(0)
+            path, listed = self._listed.get(directory, (b"", None))
+            if not listed or self._version_at(path) != listed:
+                await _check_names(self._replica, directory)
+
+    async def _check_software(self) -> None:
+        if self.find_lost_software and (path := await self.find_lost_software()):
+            raise Purged(path)
 
     def close(self) -> None:
         self._may_watch = False
@@ -201,7 +217,7 @@ async def _check_names(replica: Replica, directory: int) -> None:
         except PermissionError:
             return
         except (FileNotFoundError, NotADirectoryError):
-            raise Unseen(path, "removed") from None
+            raise replica.blame_removal(path) from None
         if (paths := replica.mounts.paths) and path == COPY + paths.directory.rpartition(b"/")[0]:
             listed.discard(os.path.basename(paths.directory))  # in the model, that is the top called "work"
         children = replica.model.inodes[directory].children
@@ -209,6 +225,6 @@ async def _check_names(replica: Replica, directory: int) -> None:
             children = {name: file_id for name, file_id in children.items() if replica.is_laid(file_id)}
         for name in listed.symmetric_difference(children):
             if name not in listed:
-                raise Unseen(path + b"/" + name, "removed")
+                raise replica.blame_removal(path + b"/" + name)
             if not stat.S_ISSOCK(os.lstat(real + b"/" + name).st_mode):
                 raise Unseen(path + b"/" + name, "created")

@@ -15,7 +15,7 @@ from pathlib import Path
 
 from towline.host.layouts.files import FOREIGN, MAPPED, NOT_FOUND, OUTSIDE, STALE, TIMED, Attributes
 from towline.pilot.access_times import is_unread, unread_ns
-from towline.pilot.files.errors import CannotFollow, Unseen
+from towline.pilot.files.errors import CannotFollow, Purged, Unseen
 from towline.pilot.files.replica.changes import (
     Change,
     ContentChange,
@@ -80,7 +80,7 @@ class Replica:
         # For `audit.py`:
         self.always_audited: set[int] = set()
         self.renamed: set[int] | None = None  # while an audit runs
-        self.has_raw_users = False
+        self.has_raw_users = self.has_raw_removals = False
         self.on_written: Callable[[int, bool], None] = lambda file_id, appended: None  # once a drain, for each file
         self.on_mended: Callable[[], None] = lambda: None
         self._unconfirmed = UnconfirmedByFile()
@@ -504,6 +504,11 @@ class Replica:
             if not self.pins[file_id]:
                 del self.pins[file_id]
 
+    def blame_removal(self, path: bytes) -> CannotFollow:
+        """The error for a name that has gone from the disk, but not from the log."""
+        may_be_own = self.has_raw_removals or self.file_table.header.unwatched or self.file_table.names.torn
+        return Unseen(path, "removed") if may_be_own else Purged(path)
+
     def verify(self, inode: Inode, fd: int) -> os.stat_result:
         """Under the file's lock, after a drain: raises Unseen if the file is not as the log left it."""
         status, entry = os.fstat(fd), self.entry(inode.id)
@@ -587,7 +592,7 @@ class Replica:
             with self.modes.way_into(file_id):
                 fd = self.try_open(file_id, flags)
         if fd is None:
-            raise Unseen(self.model.path(file_id), "removed")
+            raise self.blame_removal(self.model.path(file_id))
         try:
             yield fd
         finally:

@@ -168,6 +168,7 @@ class Guard:
             if mounts.is_stand_in(path):
                 return await self._outside.judge(mounts.shown_path(path), certain=certain) or errno.EROFS
             # What such calls do to names in the job's directory is found by `audit.py`, unless they undo it in time.
+            self._replica.has_raw_removals |= call in _REMOVES and self._outside.is_inside(path + b"/")
             if not self._outside.is_inside(path) and (
                 error := await self._outside.judge(path, certain=certain, rank=rank, is_file=call not in _MAKES_NO_FILE)
             ):
