@@ -15,7 +15,7 @@
 | open | Only nodes, or `--exclusive` with no tasks | Fails the job | Fails the job |
 | told | Open, but the user gave `-n` | Runs | Fails the job |
 
-A job that is open becomes told if its submitter is. The launcher decides, since it sees the real words. Submission refuses only what is sure, and what a launcher cannot see: a count that the script computes from the node's cores. Only the batch script's own text is searched for that. A job that an earlier release has accepted lacks the record, and keeps its old size.
+A job that is open becomes told if its submitter is. The launcher decides, since it sees the real words. Submission refuses only what is sure, and what a launcher cannot see: a count that the script computes from the node's cores. In the scripts that it calls, such a count [fails the job at that step](bugs/called-script-counts-too-few-cores.md). A job that an earlier release has accepted lacks the record, and keeps its old size.
 
 | Rejected | Why |
 |---|---|

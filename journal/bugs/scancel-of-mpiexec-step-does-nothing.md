@@ -1,19 +1,9 @@
-# `scancel JOB.0` of a step that `mpiexec` has started exits 0, and the step runs on
+# `scancel JOB.0` of a step that `mpiexec` had started exited 0, and the step ran on
 
-**Open.** `tests/known_issues/cases/scancel-of-mpiexec-step-does-nothing/` shows it.
+Found by a model testing what the fixes left, and made by af5a5d8c.
 
-Kind: broken promise
-Rank: 3
-Area: Queue
-Promise: BS1; `docs/batch-scripts.md`, "Kills one of this job's running steps"
-Trigger: A script starts `mpiexec -n 2` in the background on two nodes, and then calls `scancel $SLURM_JOB_ID.0`.
-Expected: The step is killed, or the call fails with the cause.
-Got: `scancel` exits 0 and prints nothing. The ranks run to their end.
-Cause: `pilot/lead/launched_steps.py` numbers only the steps of `srun`, and `signal_step` passes over a number that no running step has.
-Repeats: 3 of 3
-Control: A step of `srun` is killed.
-Avoid: Signal the launcher with `kill`, or start the step with `srun`.
-Made by: af5a5d8c. At 1d6c495b the call failed the job, and named `kill`.
-Found by: a model testing what the fixes left
+**Cause.** `pilot/lead/launched_steps.py` numbered only the steps of `srun`. Under Slurm an `mpiexec` starts its daemons with `srun`, and so takes a number too.
 
-This was not compared with a real Slurm.
+**Fix.** In a job with a queue's directives, every launcher takes a number, except Open MPI's in a job of one node, which starts no daemon. So `scancel` reaches the step, `sacct` lists it, and the next `srun` has the next number. This was not compared with a real Slurm.
+
+**Test.** `test_mpiexec_takes_a_steps_number_which_scancel_knows` in `tests/end_to_end/test_script_ends.py`.

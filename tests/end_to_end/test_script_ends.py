@@ -84,3 +84,15 @@ def test_a_static_tool_handles_a_rare_signal_and_its_relay_hears_none_for_the_gr
     script = "./tool & until grep -q ready log; do sleep 0.05; done; kill -XCPU $!; wait $!; echo $?"
     write(me, f"#!/bin/bash\n#SBATCH -n 1 -o log\n{script}")
     assert me("run", "job.slurm").stdout == "ready\n1\n"
+
+
+def test_mpiexec_takes_a_steps_number_which_scancel_knows(me):  # noqa: F811
+    write(
+        me,
+        """#!/bin/bash
+        #SBATCH -N 2 -n 2
+        mpiexec -n 2 sh -c 'touch ready; sleep 15' &
+        until [ -e ready ]; do sleep 0.1; done
+        scancel $SLURM_JOB_ID.0; wait $!; echo $?; srun -N 1 -n 1 printenv SLURM_STEP_ID""",
+    )
+    assert me("run", "job.slurm").stdout.splitlines()[-2:] == ["137", "1"]

@@ -76,3 +76,13 @@ def test_intels_variables_mean_nothing_to_a_program_of_mpich(me):  # noqa: F811
     subprocess.run(["mpicc.mpich", "-xc", "-", "-o", me.cwd / "model"], input=source, check=True)
     write(me, "#!/bin/sh\n#SBATCH -N 1 -n 2\nI_MPI_PERHOST=1 I_MPI_HYDRA_HOST_FILE=missing mpiexec ./model")
     assert me("run", "job.slurm").stdout.count("x") == 2
+
+
+def test_a_called_script_cannot_count_a_whole_nodes_cores_in_any_leg(me):  # noqa: F811
+    write(me, "export MAKEFLAGS=-j$(nproc)\nsrun -n 1 echo a\nmpiexec -n $SLURM_CPUS_ON_NODE echo b", "model.sh")
+    write(me, "#!/bin/sh\n#SBATCH -N 1 --exclusive\nsh model.sh", "whole.slurm")
+    write(me, "#!/bin/sh\n#SBATCH -n 1\nsbatch -Q whole.slurm")
+    for script in ("whole.slurm", "job.slurm"):
+        failed = me("run", script, status=1)
+        assert failed.stdout == "a\n" and "slots with -n" in failed.stderr
+    assert me("run", "-n", 2, "whole.slurm").stdout == "a\nb\nb\n"

@@ -106,10 +106,14 @@ def programs_for(request: Request, script: Program, text: str, whole_node: int =
     return programs
 
 
-def refuse_unknown_ranks(name: str, text: str, size: NodeSize, first: Program) -> None:
+def lacks_centres_cores(size: NodeSize, first: Program) -> bool:
     """A node of one core is surely not the centre's."""
     has_one_core = (first.slots_by_node or [first.ranks])[0] == first.cores_per_rank == 1
-    if size == "open" or (size == "cores open" and has_one_core):
+    return size == "open" or (size == "cores open" and has_one_core)
+
+
+def refuse_unknown_ranks(name: str, text: str, size: NodeSize, first: Program) -> None:
+    if lacks_centres_cores(size, first):
         refuse_ranks_by_hardware(name, text, has_tasks=size != "open")
 
 

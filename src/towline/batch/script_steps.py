@@ -1,7 +1,7 @@
 """What a batch script's text shows of the sizes of its steps. A launcher checks again when it is called."""
 
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Set
 from typing import NamedTuple
 
 from towline.batch.script_branches import unconditional, without_unused_fallbacks
@@ -12,7 +12,7 @@ from towline.protocol.queue_job import OPEN_SIZE_REMEDY
 
 _LAUNCH = re.compile(rf"\b(?P<name>{LAUNCHER.pattern})\b[\"']?(?=(?P<rest>[ \t].{{0,1000}}))")
 _BRACKETS = r"\((?:[^()]|\((?:[^()]|\((?:[^()]|\([^()]*+\))*+\))*+\))*+\)"
-_WORD = re.compile(rf"""(?:\${_BRACKETS}|`[^`]*+`|"[^"]*+"|'[^']*+'|[^\s;|&)#])++|[;|&)#]""")
+WORD = re.compile(rf"""(?:\${_BRACKETS}|`[^`]*+`|"[^"]*+"|'[^']*+'|[^\s;|&)#])++|[;|&)#]""")
 _SIZES = {
     **dict.fromkeys(("n", "np", "ntasks"), "ranks"),
     **dict.fromkeys(("ntasks-per-node", "tasks-per-node", "ppn", "perhost", "npernode", "N"), "per node"),
@@ -25,7 +25,7 @@ _WITHOUT_VALUE = re.compile(
 _NUMBER = re.compile(r"\b(\w+) ?= ?[\"']?([0-9]{1,5})\b")
 _ASSIGNMENT = re.compile(r"(?:\b(\w++)=|(?:\bsetenv|\bset|@) +(\w++))(?=([^\n;]{0,500}))")
 _COUNTS_OF_CORES = {"SLURM_CPUS_ON_NODE", "SLURM_JOB_CPUS_PER_NODE"}
-_ASKS_THE_NODE = re.compile(r"(\$\(|`) *(nproc|lscpu)\b|/proc/cpuinfo|_NPROCESSORS_")
+_ASKS_THE_NODE = re.compile(r"(\$\(|`) *(nproc|lscpu)\b|/proc/cpuinfo|_NPROCESSORS_|sched_getaffinity|cpu_count\(")
 _BARE_LAUNCH = re.compile(r"(?m)^(?:time +|exec +)?(mpiexec|mpirun) +[\w./]")
 # A variable may give the count, and a here-document may hold another script.
 _MAY_GIVE_A_COUNT = re.compile(r"PALS_|I_MPI_|HYDRA_|_MCA_|<<")
@@ -44,14 +44,14 @@ class Width(NamedTuple):
     of_srun: int = 0  # which, unlike mpiexec, puts no two ranks on a core. In doubt it is the least
 
 
-def _code_of(script: str) -> str:
+def code_of(script: str) -> str:
     return re.sub(r"(?m)^[ \t]*#.*", "", script).replace("\\\n", " ")
 
 
 def _steps_in(code: str) -> Iterator[SeenStep]:
     for found in _LAUNCH.finditer(code):
         step, is_in_command, is_past_variable = SeenStep(found["name"], [{}]), False, False
-        sizes, words = _OF_SRUN if step.launcher == "srun" else _SIZES, _WORD.findall(found["rest"])
+        sizes, words = _OF_SRUN if step.launcher == "srun" else _SIZES, WORD.findall(found["rest"])
         while words and (word := words.pop(0)) not in ";|&)#":
             if word == ":":
                 step.parts.append({})
@@ -73,7 +73,7 @@ def _steps_in(code: str) -> Iterator[SeenStep]:
 
 def widest_step(script: str, nodes: int, tasks: int, *, names_nodes: bool) -> Width:
     """In a job of so many nodes and tasks. It knows numbers, and variables that are set to numbers."""
-    code = _code_of(script)
+    code = code_of(script)
     sure = unconditional(own := without_here_documents(code))
     least = dict(sorted(_NUMBER.findall(own), key=lambda each: -int(each[1])))
     surely_set = {name: least.get(name, value) for name, value in _NUMBER.findall(sure)}
@@ -104,20 +104,31 @@ def _widest_in(code: str, values: Mapping[str, str], nodes: int, tasks: int, mos
     return widest
 
 
+def assignments_in(code: str) -> Iterator[tuple[str, str]]:
+    for variable, in_csh, rest in _ASSIGNMENT.findall(code):
+        yield variable or in_csh, rest if in_csh else "".join(WORD.findall(rest)[:1])
+
+
+def variables_with_cores(*, has_tasks: bool) -> set[str]:
+    """Those of the queue that count a node's."""
+    return _COUNTS_OF_CORES | (set() if has_tasks else {"SLURM_TASKS_PER_NODE"})
+
+
+def counts_cores(text: str, variables: Set[str]) -> bool:
+    """Whether it asks the node for its cores, or names one of the variables that hold them."""
+    return bool(_ASKS_THE_NODE.search(text)) or not variables.isdisjoint(re.findall(r"\w+", text))
+
+
 def refuse_ranks_by_hardware(name: str, script: str, *, has_tasks: bool) -> None:
     """For a job whose nodes would have the centre's cores, and here have too few."""
-    code = without_unused_fallbacks(_code_of(script), has_tasks=has_tasks)
-    counts = _COUNTS_OF_CORES | (set() if has_tasks else {"SLURM_TASKS_PER_NODE"})
+    code = without_unused_fallbacks(code_of(script), has_tasks=has_tasks)
+    counts = variables_with_cores(has_tasks=has_tasks)
     if not has_tasks and (bare := _BARE_LAUNCH.search(code)) and not _MAY_GIVE_A_COUNT.search(code, 0, bare.start()):
         raise Refusal(f"{name} runs {bare[1]} with no number of ranks. {OPEN_SIZE_REMEDY}")
-
-    def counts_cores(text: str) -> bool:
-        return bool(_ASKS_THE_NODE.search(text) or counts.intersection(re.findall(r"\w+", text)))
-
-    for variable, in_csh, rest in _ASSIGNMENT.findall(code):
-        if counts_cores(rest if in_csh else "".join(_WORD.findall(rest)[:1])):
-            counts.add(variable or in_csh)
+    for variable, value in assignments_in(code):
+        if counts_cores(value, counts):
+            counts.add(variable)
     for launcher, parts in _steps_in(code):
         for word in (part.get("ranks") or part.get("per node", "") for part in parts):
-            if counts_cores(word):
+            if counts_cores(word, counts):
                 raise Refusal(f"{name} gives {launcher} {word} ranks, by a node's cores. {OPEN_SIZE_REMEDY}")

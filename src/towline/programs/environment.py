@@ -16,6 +16,7 @@ from pathlib import Path
 
 import msgspec
 
+from towline.batch.counted_steps import counted_steps
 from towline.batch.variables import WITHOUT_VALUE
 from towline.host.elf import ELF_MAGIC, is_elf
 from towline.programs.login import of_a_new_login
@@ -37,7 +38,14 @@ from towline.protocol.queue_variables import (
     Facts,
     true_variables,
 )
-from towline.protocol.settings import SETTINGS_VERSION, ProcessSettings, Submitter, decode_settings, withheld_remedy
+from towline.protocol.settings import (
+    SETTINGS_VERSION,
+    CountedStep,
+    ProcessSettings,
+    Submitter,
+    decode_settings,
+    withheld_remedy,
+)
 from towline.protocol.software import SYSTEM_PATH
 
 # These can change a job's results or speed, so its record and --dry-run show them.
@@ -279,6 +287,12 @@ class Shell:
                 profiles[kind] = learn_profile(shell, self.environ, (self.login or self).environ, scripts, sent)
         return profiles
 
+    @functools.cached_property
+    def _counted_steps(self) -> dict[str, list[CountedStep]]:
+        scripts = {str(path): read_script(path) for path in sorted(self.code) if self.is_batch and not is_elf(path)}
+        found = {size: counted_steps(scripts, has_tasks=size != "open") for size in ("open", "cores open")}
+        return {size: steps for size, steps in found.items() if steps}
+
     def settings(self, *, with_paths: bool) -> bytes:
         """The content of a bundle's SETTINGS_FILE."""
         settings = ProcessSettings(
@@ -301,6 +315,7 @@ class Shell:
             broadcasts=self.broadcasts,
             withheld_stdin=self.withheld_stdin,
             watches_python=True,
+            counted_steps=self._counted_steps,
             command_dirs=list(map(os.fsencode, command_dirs)),
         )
         if self.login:

@@ -30,6 +30,15 @@ def decode_settings(data: bytes) -> ProcessSettings:
     return decode_versioned("the record of the job's settings", data, ProcessSettings, SETTINGS_VERSION)
 
 
+class CountedStep(Record):
+    """A launcher's line that takes its ranks from a node's cores. See batch/counted_steps.py."""
+
+    script: str
+    words: list[str]  # that any call from that line has
+    is_srun: bool | None = None  # None: any launcher may be meant
+    spelt_out: list[int] = []  # the ranks that a call with those words may have for another reason
+
+
 class Submitter(Record):
     """What the processes do not inherit, but may ask for. It is no part of the id by which a repeat is recognised."""
 
@@ -52,6 +61,7 @@ class Submitter(Record):
     login_env: dict[bytes, bytes] | None = None
     tuning: list[str] = []
     profiles: dict[str, Profile] = {}  # by the kind of shell, for the login scripts that they may submit
+    counted_steps: dict[str, list[CountedStep]] = {}  # in its scripts, by the `NodeSize` of the job that runs them
     lacks_mpi: bool = (
         False  # nothing that it is seen to run is linked with one, so its scripts may be written for any launcher
     )

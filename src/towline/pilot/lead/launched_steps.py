@@ -48,7 +48,7 @@ class Launched(Record):
     launcher: Launcher
     request: StepRequest
     inherited: Inherited
-    step_id: int | None = None  # as Slurm counts, if the launcher is srun
+    step_id: int | None = None  # as Slurm counts, if it would
     output: StepOutput = msgspec.field(default_factory=StepOutput)
     input: StepInput = msgspec.field(default_factory=StepInput)
     words: StepWords | None = None  # if the success check looks at it
@@ -168,18 +168,24 @@ class LaunchedSteps:
     def launch(self, call: Call) -> int:
         self._pending[number := self._next_number] = PendingCall(call=call, step_id=self._sruns)
         self._next_number += 1
-        self._sruns += call.argv[0] == b"srun"
+        self._sruns += self._is_slurms_step(call)
         return number
+
+    def _is_slurms_step(self, call: Call) -> bool:
+        """Under Slurm an `mpiexec` starts its daemons with `srun`. Open MPI's needs none on the script's own node."""
+        has_daemons = len(self._nodes) > 1 or not self._spec.mpi.startswith("openmpi")
+        return call.argv[0] == b"srun" or bool(self._spec.queue and has_daemons)
 
     def _accept(self, number: int, pending: PendingCall, request: StepRequest) -> None:
         call, inherited = pending.call, pending.call.inherited
+        pending.refuse_counted_cores(self._spec, self._gang.own.desk.submitter, request.ranks)
         streams = {(program.output, program.error) for program in request.programs}
         lead_to_one = all(output == error and (output or inherited.joins_outputs) for output, error in streams)
         inherited.joins_outputs = request.merges_errors or (lead_to_one and b"%(stream)" not in request.label)
         saved = Launched(number=number, launcher=call.launcher, request=request, inherited=inherited)
         if self._spec.success and self._gang.own.steps.table.of(call.launcher.owner).step.number == MAIN:
             saved.words = self.last.note_launch(self._spec.success, request, saved.name)
-        if call.argv[0] == b"srun":
+        if self._is_slurms_step(call):
             saved.step_id, name = pending.step_id, request.name or os.path.basename(request.programs[0].argv[0])
             self._gang.own.desk.state.note_step(saved.step_id, name, request.ranks)
         if not slots.choose_slots(request, self._nodes, []):

@@ -75,13 +75,13 @@ class QueueDesk:
     def __init__(self, context: NodeContext) -> None:
         self._context, self._spec = context, context.launch.spec
         self.state = ScriptState(id=known_id(self._spec, context.launch.incarnation.job, context.launch.level))
-        self._submitter = Submitter()
+        self.submitter = Submitter()
 
     def open(
         self, tasks: Tasks, submitter: Submitter, first_variables: Callable[[int], Mapping[str, str] | None]
     ) -> None:
         """`first_variables` takes a pid. It gives those that its script began with, or None if it is a rank's."""
-        self._submitter = submitter
+        self.submitter = submitter
         listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
         with (self._context.run_dir / "queue.sock").address() as path:
             listener.bind(path)
@@ -115,7 +115,7 @@ class QueueDesk:
                     directory,
                     env,
                     _changes(first or env, env),
-                    self._submitter,
+                    self.submitter,
                     int(procfs.table(pid, "status")[b"Umask"], 8),
                     read_limits(pid)[0],
                     self._context.launch.level,

@@ -1,0 +1,178 @@
+"""Steps that take their number of ranks from a node's cores, in any script of a job that leaves those to the centre.
+
+Such a line may never run, and a launcher sees only a number. So the submission finds the lines, and the job fails when
+a launcher is called with the words of one, and with no more ranks than the job's cores would give.
+"""
+
+import itertools
+import os
+import re
+from collections.abc import Collection, Iterator, Mapping, Sequence
+
+from towline.batch.script_branches import unconditional, without_unused_fallbacks
+from towline.batch.script_steps import WORD, assignments_in, code_of, counts_cores, variables_with_cores
+from towline.protocol.queue_commands import LAUNCHER
+from towline.protocol.settings import CountedStep
+
+_COUNT_FLAG = re.compile(r"--?(np|n?tasks-per-node|ntasks|npernode|ppn|perhost|n)(?:=|(?![\w-]*[A-Za-z]))(.*)")
+_PLAIN = re.compile(r"[\w./:=+,-]+")
+_VARIABLE = re.compile(r'"?\$\{?(\w+)')
+_NAME_FOR_A_LAUNCHER = re.compile(r"(?i)mpi_?(run|exec)|srun|launch")
+_FUNCTION = re.compile(r"(?m)^[ \t]*(?:function +([\w-]+)|([\w-]+) *\(\))")
+_SOURCE = re.compile(r"(?m)(?:^|(?<=[\s;]))(?:source|\.) +([^\n;&|]+)")
+_ARGUMENT = re.compile(r"\$(?:argv\[)?([1-9])\]?|\$\{([1-9])(?::?-((?:[^{}]|\{[^{}]*\})*))?\}")
+_IN_PYTHON = re.compile(rf"""\b(?:{LAUNCHER.pattern})\b[^\n]*?["'\s]-(?:np?|-ntasks)\b["'\s,=+]+(?P<count>[^\s,]+)""")
+_PYTHONS_ASSIGNMENT = re.compile(r"(?m)^\s*(\w+) *=(.*)")
+_MOST_BYTES, _BYTES_PER_READING = 1 << 20, 1000
+
+
+def counted_steps(scripts: Mapping[str, str], *, has_tasks: bool) -> list[CountedStep]:
+    """Takes the texts by their paths."""
+    counts = frozenset(variables_with_cores(has_tasks=has_tasks))
+    if not any(counts_cores(text, counts) for text in scripts.values()):
+        return []
+    search = _Search(scripts, has_tasks)
+    for path in scripts:
+        if not any(os.path.basename(path) in code for other, code in search.codes.items() if other != path):
+            search.read(path, counts, ())
+    for path in scripts:
+        if all(path != each[0] for each in search.readings):
+            search.read(path, counts, ())
+    for step in search.found:
+        step.spelt_out = sorted({ranks for words, ranks in search.spelt_out if words.issuperset(step.words)})
+    return search.found
+
+
+def counted_among(steps: Sequence[CountedStep], argv: Sequence[str], ranks: int, cores: int) -> CountedStep | None:
+    """The one that this call of a launcher comes from, in a job of so many cores."""
+    alike = (step for step in steps if ranks not in step.spelt_out and all(word in argv for word in step.words))
+    alike = (step for step in alike if step.is_srun in (None, argv[0] == "srun"))
+    return next(alike, None) if ranks <= cores and any(map(_COUNT_FLAG.fullmatch, argv)) else None
+
+
+class _Search:
+    def __init__(self, scripts: Mapping[str, str], has_tasks: bool) -> None:
+        self.codes, self._has_tasks = {path: code_of(text) for path, text in scripts.items()}, has_tasks
+        self._pythons = {p for p, text in scripts.items() if p.endswith(".py") or "python" in text.partition("\n")[0]}
+        self._by_name = {os.path.basename(path): path for path in scripts}
+        self.readings: set[tuple[str, frozenset[str], tuple[str, ...]]] = set()
+        assigned = assignments_in("\n".join(self.codes.values()))
+        self._launchers, self._read_bytes = {name for name, value in assigned if LAUNCHER.search(value)}, 0
+        self.found: list[CountedStep] = []
+        self.spelt_out: list[tuple[set[str], int]] = []  # the words of other steps, with their ranks
+
+    def read(
+        self, path: str, inherited: frozenset[str], arguments: tuple[str, ...], others: Collection[str] = ()
+    ) -> None:
+        """It has `inherited` variables that count cores, and `others`. It gives none back unless it is sourced."""
+        if (reading := (path, inherited, arguments)) in self.readings or self._read_bytes > _MOST_BYTES:
+            return
+        self.readings.add(reading)
+        name = os.fsencode(os.path.basename(path)).decode(errors="replace")
+        if path in self._pythons:
+            return self._read_python(name, self.codes[path], set(inherited))
+        code = "".join(f"{each}=0\n" for each in sorted(others)) + self._with_sourced(path, set())
+        self._read_bytes += len(code) + _BYTES_PER_READING
+        functions = {first or second for first, second in _FUNCTION.findall(code)}
+        counts, commands = self._read_shell(name, _with_arguments(code, arguments), inherited)
+        for words in commands:
+            for at, word in enumerate(words if words[0] not in ("sbatch", "qsub", "echo", "cp", "chmod") else ()):
+                if not ((called := self._script_named(word)) or word in functions):
+                    continue
+                given = tuple(
+                    "$(nproc)" if counts_cores(each, counts) else _number(each) for each in words[at + 1 :][:9]
+                )
+                if word in functions and "$(nproc)" in given:
+                    self._read_shell(name, _with_arguments(_body_of(word, code), given), counts)
+                elif called and called != path:
+                    self.read(called, counts, given, {variable for variable, _ in assignments_in(code)} - counts)
+
+    def _is_launcher(self, word: str) -> bool:
+        name = found[1] if (found := _VARIABLE.match(word)) else ""
+        return bool(LAUNCHER.search(word) or _NAME_FOR_A_LAUNCHER.search(name) or name in self._launchers)
+
+    def _script_named(self, word: str) -> str | None:
+        return self._by_name.get(os.path.basename(word).strip("\"'"))
+
+    def _with_sourced(self, path: str, seen: set[str]) -> str:
+        """Its code, with that of each file in the place where it is first sourced."""
+
+        def text_of(line: re.Match[str]) -> str:
+            named = next(filter(None, map(self._script_named, line[1].split())), None)
+            return f"\n{self._with_sourced(named, seen)}\n" if named else line[0]
+
+        if path in seen:
+            return ""
+        seen.add(path)
+        return _SOURCE.sub(text_of, self.codes[path])
+
+    def _read_shell(self, name: str, code: str, inherited: frozenset[str]) -> tuple[frozenset[str], list[list[str]]]:
+        """Returns the variables that count cores, and the commands."""
+        code, counts = without_unused_fallbacks(code, has_tasks=self._has_tasks), set(inherited)
+        sure, numbers = set(assignments_in(unconditional(code))), dict[str, set[str]]()
+        for variable, value in assignments_in(code):
+            numbers.setdefault(variable, set()).add(value.strip(" \"'="))
+            if counts_cores(value, counts):
+                counts.add(variable)
+            elif (variable, value) in sure:
+                counts.discard(variable)
+        for words in (commands := list(_commands(code))):
+            launcher, *rest = list(itertools.dropwhile(lambda word: not self._is_launcher(word), words)) or [""]
+            is_srun = None if _VARIABLE.match(os.path.basename(launcher)) else launcher.endswith("srun")
+            for count, plain in _counts_among(rest) if words[0] != "echo" else ():
+                step = CountedStep(script=name, words=plain, is_srun=is_srun)
+                if counts_cores(count, counts) and step not in self.found:
+                    self.found.append(step)
+                values = numbers.get(count.strip("${}\"'"), {count.strip("\"'")})
+                self.spelt_out += [(set(plain), int(each)) for each in values if re.fullmatch("[0-9]{1,6}", each)]
+        return frozenset(counts), commands
+
+    def _read_python(self, name: str, code: str, counts: set[str]) -> None:
+        for variable, value in _PYTHONS_ASSIGNMENT.findall(code):
+            if counts_cores(value, counts):
+                counts.add(variable)
+        for found in _IN_PYTHON.finditer(code):
+            if counts_cores(found["count"], counts):
+                programs = re.findall(r"""[\s"'](\.?/[\w./-]+)[\s"']""", code[found.end() :].partition("\n")[0])
+                self.found.append(CountedStep(script=name, words=programs[:1]))
+
+
+def _number(word: str) -> str:
+    """What stands for an argument that does not count cores."""
+    return word if word.isdecimal() else "0"
+
+
+def _with_arguments(code: str, arguments: Sequence[str]) -> str:
+    def value(found: re.Match[str]) -> str:
+        return next(iter(arguments[int(found[1] or found[2]) - 1 :]), found[3] or found[0])
+
+    return _ARGUMENT.sub(lambda found: f'"{value(found)}"' if value(found).isdecimal() else value(found), code)
+
+
+def _body_of(function: str, code: str) -> str:
+    start = next(found.end() for found in _FUNCTION.finditer(code) if function in found.groups())
+    return re.split(r"[\n;]\s*\}", code[start:], maxsplit=1)[0]
+
+
+def _commands(code: str) -> Iterator[list[str]]:
+    for line in code.split("\n"):
+        words: list[str] = []
+        for word in [*WORD.findall(line[:2000]), "#"]:
+            if word not in ";|&)#":
+                words.append(word)
+                continue
+            yield from [words] if words else ()
+            words = []
+            if word == "#":
+                break
+
+
+def _counts_among(rest: list[str]) -> Iterator[tuple[str, list[str]]]:
+    """Takes what follows a launcher. Each count comes with the other words that no shell changes."""
+    rest = rest[: next((at for at, word in enumerate(rest) if re.match(r"\d?[<>]", word)), None)]
+    for at, word in enumerate(rest):
+        if word.startswith(("./", "/")) and ":" not in rest and not (at and rest[at - 1].endswith("file")):
+            return  # the program's own flags follow
+        if flag := _COUNT_FLAG.fullmatch(word):
+            others = rest[:at] + rest[at + 1 + (not flag[2]) :]
+            yield flag[2] or "".join(rest[at + 1 : at + 2]), list(filter(_PLAIN.fullmatch, others))

@@ -1,0 +1,56 @@
+"""A count of a node's cores is followed from script to script."""
+
+import pytest
+
+from towline.batch.counted_steps import counted_among, counted_steps
+
+
+def fails(job, other, ranks=1):
+    steps = counted_steps({"/a/job": job, "/a/other": other}, has_tasks=False)
+    launcher = "srun" if "srun" in job + other else "mpiexec"
+    return bool(counted_among(steps, [launcher, "-n", str(ranks), "./model"], ranks, cores=2))
+
+
+@pytest.mark.parametrize(
+    ("job", "other"),
+    [
+        ("./other", "mpiexec -n $(nproc) ./model >log 2>&1"),
+        ("sbatch other; bash other", "N=$SLURM_CPUS_ON_NODE\nsrun --ntasks=$N ./model; sbatch job"),
+        ('. "$(dirname $0)/other"\nmpirun -np $NP ./model', "export NP=`nproc`"),
+        ("export NP=$(nproc)\n./other", 'srun -n"$NP" ./model'),
+        ("time ./other x $SLURM_CPUS_ON_NODE", "N=$2\n$MPIRUN -np $N ./model"),
+        ("./other", "mpiexec -n ${1:-$(nproc)} ./model"),
+        ("run() {\n mpiexec -n $1 ./model\n}\nrun $(nproc)", ""),
+        ("csh other", "set n = `nproc`\nmpirun -np $n ./model"),
+        ("./other", '#!/bin/python\nn = environ["SLURM_CPUS_ON_NODE"]\nrun(["srun", "-n", n, "./model"])'),
+        ("./other", '#!/bin/python\nsystem(f"mpiexec -n {len(os.sched_getaffinity(0))} ./model")'),
+    ],
+)
+def test_a_count_of_cores_is_found(job, other):
+    assert fails(job, other) and not fails(job, other, ranks=3)
+
+
+@pytest.mark.parametrize(
+    ("job", "other"),
+    [
+        (". ./other\nmpiexec -n 1 ./model", "export MAKEFLAGS=-j$(nproc)"),
+        ("./other\nN=$SLURM_NNODES\nmpiexec -n $N ./model", "N=$(nproc); make -j $N"),
+        ("N=$(nproc)\n./other", "N=$SLURM_NNODES\nmpiexec -n $N ./model"),
+        ("./other $SLURM_NNODES", "mpiexec -n ${1:-$(nproc)} ./model"),
+        ("NP=1 ./other", "mpiexec -n ${NP:-$(nproc)} ./model"),
+        ("./other", "case $HOST in\nlaptop) mpirun -np $(nproc) ./model;;\n*) mpirun -np 1 ./model;;\nesac"),
+        ("./other", "case $HOST in\nlaptop) N=$(nproc);;\n*) N=1;;\nesac\nmpirun -np $N ./model"),
+        ("./other", 'if [ -n "$SLURM_JOB_ID" ]; then N=$A; else N=$(nproc); fi\nsrun -n $N ./model'),
+        ("./other", "tests() { mpiexec -n $(nproc) ./check; }\nsrun -n $A -c $(nproc) ./model"),
+        ("./other", "srun -n $A ./model -n $(nproc)"),
+        ("./other", "[ $LAPTOP ] && mpirun -np $(nproc) $EXE || srun -n $A $EXE"),
+        ("./other", 'N=$(nproc); [ "$A" -a -n "$N" ] && $HEAD -n $N; srun -n $A $EXE'),
+    ],
+)
+def test_other_uses_of_the_cores_fail_no_step(job, other):
+    assert not fails(job, other)
+
+
+def test_a_step_with_no_count_is_not_that_line():
+    steps = counted_steps({"job": "[ $A ] && mpirun -np $(nproc) ./model || srun ./model"}, has_tasks=False)
+    assert steps and not counted_among(steps, ["srun", "./model"], 1, cores=1)

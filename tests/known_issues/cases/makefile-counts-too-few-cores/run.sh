@@ -1,0 +1,11 @@
+#!/bin/bash
+# A whole-node job's Makefile starts a rank for each core. CONTROL=1: that line is in the batch script.
+. "$(dirname "$(readlink -f "$0")")/../_lib/scripts_one_machine.sh"
+printf 'run:\n\t@mpiexec -n $(SLURM_CPUS_ON_NODE) echo a rank\n' >Makefile
+printf '#!/bin/bash\n#SBATCH --nodes=1 --exclusive\n' >job.sh
+if is_control; then echo 'mpiexec -n $SLURM_CPUS_ON_NODE echo a rank'; else echo make run; fi >>job.sh
+run job.sh
+refused_for ' -n\b' && right "the user is told of -n"
+[ "$status" = 0 ] || give_up "the job failed for another reason"
+[ "$(grep -cx 'a rank' "$said")" = 1 ] && wrong "a whole node got one rank, and nothing said so"
+right "the step has several ranks"
