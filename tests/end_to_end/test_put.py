@@ -180,3 +180,42 @@ def test_bad_requests_are_refused(lab, client, submit, inputs, tmp_path):
         assert refused.returncode == 1 and cause in refused.stderr, refused.stderr
     assert not client.status(waiting).events
     client.cancel(stuck)
+
+
+def test_a_file_that_is_named_by_its_real_path_keeps_its_place(client, submit, inputs, tmp_path):
+    (data := tmp_path / "data").mkdir(), (out := tmp_path / "deep/out").mkdir(parents=True)
+    (inputs / "forcing").symlink_to(data), (data / "wind").write_text("old\n"), (out / "note").write_text("old\n")
+    job = submit(f"{UNTIL_STOP}; cat forcing/wind {out}/note {out}/new/flag; ls", "--writes", out)
+    until_made(client, job)
+    (out / "new").mkdir()
+    for file in (files := [data / "wind", out / "note", out / "new/flag", tmp_path / "STOP"]):
+        file.write_text("new\n")
+    client.put(job, files)
+    assert sorted(printed(client, job).split()) == ["STOP", "began", "forcing", *["new"] * 3]
+
+
+def test_names_that_are_one_file_for_the_user_and_the_job_stay_so(client, submit, inputs):
+    for name in ("target", "first", "left", "both", "own"):
+        (inputs / name).write_text("old\n")
+    for link, target in {"link": "target", "moved": "left", "turned": "own"}.items():
+        (inputs / link).symlink_to(target)
+    for link, target in {"second": "first", "parted": "first", "both2": "both"}.items():
+        os.link(inputs / target, inputs / link)
+    before = "ln -sf left turned; rm parted; echo old >parted"
+    after = "echo more >>first; echo $(cat target second both2 moved turned) / $(cat left parted own)"
+    until_made(client, job := submit(f"{before}; {UNTIL_STOP}; {after}"))
+    (inputs / "moved").unlink()
+    for file in (files := [inputs / name for name in ("link", "first", "both", "both2", "moved", "turned", "STOP")]):
+        file.write_text("new\n")
+    client.put(job, files)
+    assert printed(client, job) == "new new more new new new / old old old\n"
+
+
+def test_a_branchs_template_is_not_put_unfilled(client, submit, inputs):
+    (inputs / "nml").write_text("seed={member}\n"), (inputs / "link").symlink_to("nml")
+    until_made(client, parent := submit(UNTIL_STOP))
+    members = client.branch(parent, array="1-2", templates=[inputs / "nml"])
+    for name in ("nml", "link"):
+        with pytest.raises(Refusal, match="would not fill"):
+            client.put(members, inputs / name)
+    client.cancel([parent, *members])

@@ -60,7 +60,7 @@ async def test_a_put_that_replaces_the_file(job, tmp_path, look):
     (folder := tmp_path / "put").mkdir()
     (folder / "f").write_text("other\n")
     files = await TreeUploader(job.store).put_directory(folder)
-    paths = [b"f" * (entry.path == b"f") for entry in await read_put(job.store, files)]
+    paths = [b"f" * (entry.path == b"f") for entry in (await read_put(job.store, files)).entries]
 
     async def put():
         for space in job.spaces:

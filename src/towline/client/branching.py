@@ -17,13 +17,14 @@ from towline.client.download import at_newest, open_snapshot
 from towline.client.job import Job
 from towline.client.members import values_by_member
 from towline.client.placeholders import Values, fill
-from towline.client.putting import check_files, describe, places_of
+from towline.client.put_places import PutPlaces
+from towline.client.putting import check_files, describe
 from towline.client.sending import upload_to_any_site
 from towline.client.session import Session
 from towline.client.templates import Templates
 from towline.protocol import api
 from towline.protocol.base import JobId, Refusal
-from towline.protocol.jobs import ENDED, JobStatus
+from towline.protocol.jobs import ENDED, JobStatus, MadeAtSubmission
 from towline.protocol.steps import AFTER
 from towline.store.api import Writer
 from towline.store.tree import Progress
@@ -61,9 +62,11 @@ async def find_parent(session: Session, word: str, key: str | None) -> JobStatus
 class BranchRequest:
     """One try. Of `described`, only the array, the table, the templates, the deliveries, the name and the key count."""
 
-    def __init__(self, session: Session, parent: JobStatus, described: Job, files: Sequence[str]) -> None:
+    def __init__(
+        self, session: Session, parent: JobStatus, described: Job, files: Sequence[str], places: PutPlaces
+    ) -> None:
         self._session, self._parent, self._described, self._files = session, parent, described, files
-        self._templates = Templates(described.templates)
+        self._templates, self._places = Templates(described.templates), places
         self._members = [self._member(number, values) for number, values in values_by_member(described).items()]
         self._check_files()
         self.request = api.Branch(
@@ -78,14 +81,20 @@ class BranchRequest:
     def _member(self, number: int | None, values: Values) -> _Member:
         deliveries = [delivery_for(text, values) for text in self._described.deliver]
         member = _Member(api.BranchMember(number=number, deliveries=deliveries))
+        templates, columns = set[str](), set[str]()
         for index, entry in enumerate([*self._files, *self._described.templates]):
             source, place = self._locate(fill(entry, values))
             if place in member.files:
                 raise Refusal(f"two of the files would become {place}")
             member.files[place] = source
             if index >= len(self._files):
-                member.files[place] = self._templates.text_for(source, values)
+                member.files[place] = self._templates.text_for(source, values, used=columns)
+                templates.update([place, *self._places.places_of([source], None)])
                 member.modes[place] = stat.S_IMODE(source.stat().st_mode)
+        if templates:
+            made = self._parent.made or MadeAtSubmission()
+            names = {*map(made.name_of, templates), *made.templates}
+            member.asked.made = replace(made, templates=sorted(names), columns=sorted(columns.union(made.columns)))
         member.asked.what = describe(member.files)
         return member
 
@@ -94,8 +103,8 @@ class BranchRequest:
         (word, _, name), inputs = entry.partition(":"), self._parent.input_path
         if not (source := next((path for path in (Path(word), Path(inputs, word)) if path.is_file()), None)):
             raise Refusal(f"{word} does not exist, or is no file")
-        place = os.path.normpath(name) if name else places_of([source], inputs, None)[0]
-        if place.split("/")[0] in ("", ".", ".."):
+        place = os.path.normpath(name) if name else self._places.places_of([source], None)[0]
+        if name and place.split("/")[0] in ("", ".", ".."):
             raise Refusal(f"{name} is not inside the job's directory: give a relative path, as in {word}:data")
         return source, place
 
@@ -145,7 +154,7 @@ class BranchRequest:
     async def _store(self, progress: Progress | None, writer: Writer) -> None:
         uploader = TreeUploader(writer)
         for member in self._members:
-            member.asked.files = await uploader.put_files(member.files, progress, member.modes)
+            member.asked.files = await uploader.put_files(member.files, progress, member.modes, self._places.real_names)
         await writer.put_manifest(b"", (), self.request.trees)
         await writer.sync()
 

@@ -444,9 +444,11 @@ class Client:
         described = Job(command="true", batch=True, name=name or "", key=key, **fields)
         entries = list(map(str, [files] if isinstance(files, Path | str) else files))
         from towline.client.branching import BranchRequest, find_parent
+        from towline.client.put_places import read_places
 
         parent = self._run(find_parent(self._session, str(job), described.key))
-        request = BranchRequest(self._session, parent, described, entries)
+        places = self._run(read_places(self._session, parent))
+        request = BranchRequest(self._session, parent, described, entries, places)
         if not parent.checkpoint and parent.state not in ENDED:
             self.checkpoint([parent.id], lambda job: on_note(f"job {job.id} is {job.state}: {job.reason}"))
         try:

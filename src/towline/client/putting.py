@@ -12,6 +12,7 @@ from pathlib import Path
 
 from towline.client import output
 from towline.client.download import open_snapshot
+from towline.client.put_places import PutPlaces, may_have_other_places, read_places
 from towline.client.sending import upload_to_any_site
 from towline.client.session import Session
 from towline.client.templates import columns_in
@@ -38,7 +39,7 @@ _QUIET_S = 3.0  # a shorter wait needs no explanation
 class Placed:
     """Where a put's files go in one job."""
 
-    paths: list[str]  # from its working directory
+    paths: list[str]  # from its working directory, or absolute if they lie outside it
     checkpoint: int  # the job gets them as it goes on from this one, or with 0 as it starts
 
 
@@ -63,20 +64,55 @@ async def put(
     """Raises Refusal if any job does not get them, once all the others have."""
     await asyncio.to_thread(check_files, files, may_send_keys=session.network.home.deployment.is_one_machine)
     waiting = _Waiting(problems={job.id: f"it has ended already, as {job.state}" for job in jobs if job.state in ENDED})
-    groups: dict[tuple[str, ...], list[JobId]] = defaultdict(list)
-    placeholders_in = functools.cache(columns_in)
-    for job in (job for job in jobs if job.state not in ENDED):
-        groups[places := places_of(files, job.input_path, directory)].append(job.id)
-        _refuse_unmade(job, dict(zip(places, files, strict=True)), placeholders_in)
-    for places, ids in groups.items():
+    unended = [job for job in jobs if job.state not in ENDED]
+    placeholders_in, places = functools.cache(columns_in), dict[JobId, tuple[str, ...]]()
+    groups, layouts = defaultdict[object, list[JobId]](list), await _places_in(session, unended, files, directory)
+    for job in unended:
+        places[job.id] = (layout := layouts[job.id]).places_of(files, directory)
+        sent = dict(zip(places[job.id], files, strict=True))
+        linked = await asyncio.to_thread(_other_names, layout, sent)
+        groups[places[job.id], *linked.items(), job.input_path * bool(linked)].append(job.id)
+        _refuse_unmade(job, linked | sent, placeholders_in)
+    for ids in groups.values():
         for batch in batches(ids, api.MAX_JOBS_PER_REQUEST):
-            key = await _send(session, list(batch), dict(zip(places, files, strict=True)), progress)
+            sent = dict(zip(places[ids[0]], files, strict=True))
+            key = await _send(session, list(batch), sent, layouts[ids[0]], progress)
             waiting.keys |= dict.fromkeys(batch, key)
     if waiting.keys:
         await _wait(session, waiting, [job for job in jobs if job.id in waiting.keys], on_wait)
     if waiting.problems:
         raise Refusal(_account(waiting), "not_placed")
-    return {job: Placed(list(places), waiting.checkpoints[job]) for places, ids in groups.items() for job in ids}
+    return {job: Placed(list(paths), waiting.checkpoints[job]) for job, paths in places.items()}
+
+
+async def _places_in(
+    session: Session, jobs: Sequence[JobStatus], files: Sequence[Path], directory: str | None
+) -> dict[JobId, PutPlaces]:
+    alike, found = defaultdict[object, list[JobStatus]](list), dict[JobId, PutPlaces]()
+    for job in jobs:
+        alike[job.input_path, job.inputs and job.inputs.root].append(job)
+
+    async def find(some: list[JobStatus]) -> None:
+        needs_inputs = await asyncio.to_thread(may_have_other_places, files, some[0].input_path, directory)
+        places = await read_places(session, some[0]) if needs_inputs else PutPlaces(some[0].input_path)
+        found.update((job.id, places) for job in some)
+
+    await for_each(list(alike.values()), find, _JOBS_AT_ONCE)
+    return found
+
+
+def _other_names(places: PutPlaces, sent: Mapping[str, Path]) -> dict[str, Path]:
+    """The files that get to further places through links, by those."""
+    top, files = os.fsencode(places.input_path) + b"/", dict(sent)
+    for place, folder in sent.items():
+        inner = (Path(at, name) for at, _, names in os.walk(folder) for name in names)
+        if os.path.isdir(os.path.join(places.input_path, place)):
+            files |= {str(place / file.relative_to(folder)): file for file in inner if file.is_file()}
+    return {
+        os.fsdecode(name.removeprefix(top)): file
+        for place, file in files.items()
+        for name in places.real_names(os.fsencode(place), bytes(file))
+    }
 
 
 def _refuse_unmade(job: JobStatus, files: Mapping[str, Path], placeholders_in: Callable[[Path], set[str]]) -> None:
@@ -124,34 +160,13 @@ def check_files(files: Sequence[Path], *, may_send_keys: bool) -> None:
             )
 
 
-def places_of(files: Sequence[Path], input_path: str, directory: str | None) -> tuple[str, ...]:
-    """A file below the job's input directory keeps its place there. Any other goes to the top, or to `directory`."""
-    top = os.path.normpath(directory or ".")
-    if top.startswith("/") or top.split("/")[0] == "..":
-        raise Refusal(f"{directory} is not inside the job's directory: give a relative path", "invalid")
-    places: dict[str, Path] = {}
-    for file in files:
-        inside = None if directory is not None else _below(file, input_path)
-        place = os.path.normpath(inside or os.path.join(top, os.path.basename(os.path.abspath(file))))
-        if place == "." or inside == ".":
-            raise Refusal(f"{file} is the job's whole directory: name the files in it", "invalid")
-        if places.setdefault(place, file) is not file:
-            raise Refusal(f"{places[place]} and {file} would both become {place}", "invalid")
-    return tuple(places)
-
-
-def _below(file: Path, input_path: str) -> str | None:
-    """Links on the way to the input directory are followed. Those inside it are the job's own, and are not."""
-    path = Path(os.path.abspath(file))
-    tops = [top for top in (path, *path.parents) if input_path and os.path.realpath(top) == input_path]
-    return str(path.relative_to(tops[0])) if tops else None
-
-
-async def _send(session: Session, ids: list[JobId], files: Mapping[str, Path], progress: Progress | None) -> str:
+async def _send(
+    session: Session, ids: list[JobId], files: Mapping[str, Path], places: PutPlaces, progress: Progress | None
+) -> str:
     """Returns the key of the jobs' event."""
 
     async def store(writer: Writer) -> Digest:
-        tree = await TreeUploader(writer).put_files(files, progress)
+        tree = await TreeUploader(writer).put_files(files, progress, real_names=places.real_names)
         await writer.sync()
         return tree
 

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import os
 import stat
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Protocol
@@ -15,7 +15,19 @@ from towline.host.tasks import for_each
 from towline.protocol.base import Digest, Refusal
 from towline.store.api import MAX_CHUNK_BYTES, Writer
 from towline.store.times import mtime_of
-from towline.store.tree import Directory, Entry, Extent, File, HardLink, Progress, Symlink, Tree, is_within, put_tree
+from towline.store.tree import (
+    Directory,
+    Entry,
+    Extent,
+    File,
+    HardLink,
+    Progress,
+    SubmitterPaths,
+    Symlink,
+    Tree,
+    is_within,
+    put_tree,
+)
 from towline.store.tree_scan import MAX_ENTRIES, Found, Scanned, Scanner
 
 PACKED_BELOW_BYTES = 256 << 10  # smaller files share chunks
@@ -289,14 +301,23 @@ class TreeUploader:
         return await put_tree(self._writer, tree)
 
     async def put_files(
-        self, files: Mapping[str, Path | bytes], progress: Progress | None = None, modes: Mapping[str, int] = {}
+        self,
+        files: Mapping[str, Path | bytes],
+        progress: Progress | None = None,
+        modes: Mapping[str, int] = {},
+        real_names: Callable[[bytes, bytes], list[bytes]] = lambda path, source: [],
     ) -> Digest:
         """A tree with each of these files, directories or contents at the given path, in the place of any there."""
         scan = await asyncio.to_thread(_scan_files, files)
         for source in scan.sources if modes else ():
             source.file.mode = modes.get(os.fsdecode(source.file.path), source.file.mode)
         await self._put_content(scan, progress)
-        return await put_tree(self._writer, Tree(scan.entries))
+        tree = Tree(sorted(scan.entries, key=lambda entry: entry.path.startswith(b"/")))
+        if len(tree.inside) < len(tree.entries):  # only a tree with paths may hold absolute ones
+            tree.paths = SubmitterPaths(b"/work", b"/work")
+        named = ((each.file.path, real_names(each.file.path, each.path)) for each in scan.sources if each.data is None)
+        tree.real_names = {path: names for path, names in named if names}
+        return await put_tree(self._writer, tree)
 
     async def _put_again(self, scan: _Scan, changed: list[_Source]) -> None:
         linked = {entry.target for entry in scan.entries if isinstance(entry, HardLink)}

@@ -35,7 +35,7 @@ def specs_for(context: Context, parent: JobId, own: JobSpec, request: api.Branch
             f"job {parent} writes in place below {WRITABLE_VARIABLE}, where its branches would overwrite its files."
             " Submit the spin-up with --writes instead"
         )
-    common = replace(own, name=request.name, members_at_once=request.members_at_once)
+    common = replace(own, name=request.name, members_at_once=request.members_at_once, replaces_deliveries_of=[])
     common.queue = own.queue and replace(own.queue, alias="", array_id="", in_turn=False)
     common.sites = [site for site in own.sites if site in context.deployment.sites] or own.sites
     specs, users = [], {(each.site, each.directory): f"job {parent}" for each in own.deliveries}
@@ -49,6 +49,7 @@ def specs_for(context: Context, parent: JobId, own: JobSpec, request: api.Branch
             users[site, directory] = f"member {member.number}"
         line = [*own.branchings, Branching(parent=parent, name=f"{submission} {index}", files=member.files)]
         specs.append(replace(common, member=member.number, deliveries=member.deliveries, branchings=line))
+        specs[-1].made = member.made or own.made
     return specs
 
 

@@ -99,7 +99,7 @@ async def logs_among(put: PlaceFiles, nodes: Gang) -> dict[int, str]:
         return {}
     reader, logs = nodes.own.context.reader, {}
     content = StoredContent([reader])
-    for path, entry in zip(put.paths, await read_put(reader, put.files), strict=True):
+    for path, entry in zip(put.paths, (await read_put(reader, put.files)).entries, strict=True):
         if isinstance(entry, File):
             given = Given(path.decode(errors="backslashreplace"), _opener(content, entry))
             if description := await asyncio.to_thread(_describe, given, check.text):

@@ -12,7 +12,7 @@ from blake3 import blake3
 
 from towline.pilot.contracts import NodeContext
 from towline.pilot.files.coherence.content import Content
-from towline.pilot.files.replica.changes import Created, Removed
+from towline.pilot.files.replica.changes import Created, Linked, Removed
 from towline.pilot.files.replica.counted_writes import PUT
 from towline.pilot.files.replica.disk import past_sockets
 from towline.pilot.files.replica.model import InChunk, Inode, is_library
@@ -40,38 +40,49 @@ class Puts:
         time_ns = max(time.time_ns(), self._replica.model.latest_ns + 1)  # the newest, as `make` must find them
         for event in events:
             assert event.files
-            entries = await read_put(reader, event.files)
+            put = await read_put(reader, event.files)
             try:
-                paths = destination.add(entries)
+                places = destination.add(put)
             except Refusal as refusal:
                 plans.append(refusal)
             else:
+                paths = [names[0] if names else b"" for names in places]
                 plans.append(plan := PlaceFiles(key=event.key, files=event.files, paths=paths, time_ns=time_ns))
                 plan.must_be_read = event.must_be_read
+                plan.hard_links = {names[0]: names[1:] for names in places if names[1:]}
         return plans
 
     async def place(self, put: PlaceFiles) -> None:
-        replica, entries = self._replica, await read_put(self._context.reader, put.files)
+        replica, entries = self._replica, (await read_put(self._context.reader, put.files)).entries
         async with replica.file_table.names:
             replica.drain()
             ids = [self._make(put, path, entry) for path, entry in zip(put.paths, entries, strict=True) if path]
+            for path, other in ((path, other) for path, others in put.hard_links.items() for other in others):
+                parent, name, _ = self._clear(put, other)
+                await replica.apply_names(Linked(put_file_id(put.key, path), parent, name, put.time_ns))
         # The loader reads without asking, and so may anything on a node that keeps all files current.
         await self._content.bring_all(
             file_id for file_id in ids if replica.keeps_all_current or is_library(replica.model.path(file_id))
         )
 
-    def _make(self, put: PlaceFiles, path: bytes, entry: Named) -> int:
+    def _clear(self, put: PlaceFiles, path: bytes) -> tuple[int, bytes, bool]:
+        """Returns the path's directory and last name, and whether the file that was there had yet to be read."""
         replica, model, parent = self._replica, self._replica.model, ROOT
         *directories, name = path_in_job(path).split(b"/")
         self._sought.note_put(name)
         replica.uses.note_put(path_in_job(path))
         for directory in directories:
             parent = model.inodes[parent].children[directory]
-        must_be_read = put.must_be_read
+        was_unread = False
         if old_id := model.inodes[parent].children.get(name):
-            must_be_read |= self._content.unread.take(old_id)
+            was_unread = self._content.unread.take(old_id)
             replica.file_table.header.directory_moves += 1  # a call that has just missed a deferred file is repeated
             replica.remove_files([Removed(old_id, parent, name, put.time_ns)])
+        return parent, name, was_unread
+
+    def _make(self, put: PlaceFiles, path: bytes, entry: Named) -> int:
+        replica, model = self._replica, self._replica.model
+        parent, name, was_unread = self._clear(put, path)
         created = Created(put_file_id(put.key, path), parent, name, _mode_of(entry), put.time_ns, is_afresh=True)
         created.target = entry.target if isinstance(entry, Symlink) else b""
         with replica.modes.way_to(parent):
@@ -80,7 +91,7 @@ class Puts:
             if isinstance(entry, File):
                 _set_content(inode, entry)
                 self._note_for_success_check(inode)
-                if must_be_read and entry.size_bytes:  # an empty one can only be a flag
+                if (put.must_be_read or was_unread) and entry.size_bytes:  # an empty one can only be a flag
                     self._content.unread.paths[inode.id] = path
             past_sockets(lambda: replica.place(inode, on_disk), replica.root_fd, on_disk)
         replica.show(model.inodes[parent])
