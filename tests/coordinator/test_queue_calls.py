@@ -116,12 +116,38 @@ def test_a_job_with_afterany_says_that_it_waits_for_an_end(scene):
     assert scene.status(job).reason == "it waits for job 1 to end"
 
 
-def test_a_rerun_is_refused_that_would_need_a_leg_which_is_left_out(scene):
+def test_a_rerun_waits_for_the_new_id_of_a_leg_which_is_left_out(scene):
     call(scene, after="1")
     run_caller(scene)
     user, spec = Identity("user", scene.record("2").user), replace(scene.users[0].specs[0], needs=["3"])
     [job] = scene.ask(api.Submit(key="follower", specs=[spec], uploaded_to="a"), user)
     scene.ask(api.Cancel(ids=["3"]))
     scene.until(lambda: scene.status(job).state == "failed", step_s=0.5)
-    with pytest.raises(Refusal, match="Rerun the others without job 4"):
-        scene.ask(api.Rerun(key="again", ids=["2", "3", job]), user)
+    assert scene.ask(api.Rerun(key="again", ids=["2", "3", job]), user) == ["5", "6"]
+    with pytest.raises(Refusal, match="cannot be removed yet"):
+        scene.ask(api.Remove(ids=["3"]))
+    scene.elect(force=True), scene.wait(3)
+    assert run_caller(scene, "5").specs["6"].needs == ["7"]
+    scene.ask(api.Cancel(ids=["7"]))
+    scene.until(lambda: scene.status("6").state == "failed", step_s=0.5)
+    scene.calls.clear()  # the next try submits nothing
+    assert scene.ask(api.Rerun(key="third", ids=["5", "6", "7"]), user) == ["8", "9"]
+    scene.until(lambda: scene.status("9").state == "failed", step_s=0.5)
+
+
+def test_a_reruns_calls_repeat_only_the_jobs_that_were_asked_for_alike(scene):
+    def submit(*cases):
+        scene.calls.clear()
+        for name, case in cases:
+            queue = QueueJob(queue="slurm", alias=alias_of("2", len(scene.calls)), follows={CALLER: "any", "1": "ok"})
+            spec = replace(scene.users[0].specs[0], queue=queue, name=name, env={"CASE": case})
+            scene.calls.append(pack(SubmitCall(spec=spec), scene.calls))
+
+    submit(("work", "a"), ("work", "b"), ("rescue", ""), ("plot", "monday"))
+    run_caller(scene)
+    submit(("work", "b"), ("work", "b"), ("mean", ""), ("plot", "tuesday"))
+    user = Identity("user", scene.record("2").user)
+    tables = run_caller(scene, *scene.ask(api.Rerun(key="again", ids=["2"]), user))
+    assert [tables.jobs[str(job)].rerun_of for job in range(8, 12)] == [["4"], [], [], ["6"]]
+    tables = run_caller(scene, *scene.ask(api.Rerun(key="third", ids=["2"]), user))
+    assert [tables.jobs[str(job)].rerun_of for job in range(12, 15)] == [["2", "7"], ["4", "8"], ["9"]]

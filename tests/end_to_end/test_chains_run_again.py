@@ -117,18 +117,75 @@ def test_a_follower_of_a_branch_and_then_its_parent_gets_each_line_once(me, tmp_
     assert "which of those lines yours has" in me("wait", me("submit", "analysis").stdout.strip(), status=1).stderr
 
 
-def test_a_side_job_stays_until_its_chain_has_had_it_but_a_drivers_job_may_go(me, tmp_path):
-    scripts(me, side="echo side >>table", one="sbatch side; sbatch two", two=f"{WAIT}; sbatch --parsable three")
-    scripts(me, three=f"cat table; {WAIT}", driver="sbatch side; sbatch other", other=WAIT)
-    me("wait", one := int(me("submit", "one").stdout)), me("wait", one + 1)
-    with Client(me.home) as client, pytest.raises(Refusal, match="cannot be removed yet"):
-        client.remove([str(one + 1)])
+def test_a_removed_side_job_still_reaches_a_leg_that_a_helper_submits(me, tmp_path):
+    scripts(me, side="echo side >>table", one="sbatch side; sbatch two", two=f"echo began; {WAIT}; sh next")
+    scripts(me, three="cat table", next="sbatch --parsable three")
+    me("wait", one := int(me("submit", "one").stdout)), me("wait", one + 1), began(me, one + 2)
+    me("remove", one + 1)
     open_gate(me, tmp_path, one + 2), me("wait", one + 2)
-    three = printed(me, one + 2)[-1]
+    me("wait", three := printed(me, one + 2)[-1])
     assert printed(me, three) == ["side"]
-    me("remove", one + 1), me("cancel", three)
-    me("wait", driver := int(me("submit", "driver").stdout)), me("wait", driver + 1)
-    me("remove", driver + 1), me("cancel", driver + 2)
+
+
+def test_a_worker_may_be_removed_unless_a_waiting_job_is_to_get_its_changes(me):
+    submit = "sbatch all true; b=$(sbatch --parsable all false); sbatch -d afterok:$b all true"
+    scripts(me, all=f"if [ $# = 0 ]; then {submit}; else echo began; $1 || {WAIT}; fi")
+    me("wait", driver := int(me("submit", "all").stdout)), me("wait", driver + 1), began(me, driver + 2)
+    with Client(me.home) as client, pytest.raises(Refusal, match="cannot be removed yet"):
+        client.remove([str(driver + 1)])
+    me("cancel", driver + 3), me("remove", driver + 1), me("cancel", driver + 2)
+
+
+@pytest.mark.parametrize("options", [[], ["--from-checkpoint"]])
+def test_the_side_job_of_a_rerun_replaces_that_of_the_first_try(me, tmp_path, options):
+    (flags := tmp_path / "flags").mkdir(), (me.cwd / "table").write_text("head\n")
+    wait = f"until [ -e {flags}/go ]; do sleep 0.2; done; [ -e {flags}/mended ]"
+    scripts(me, post="echo mean >>table", one=f"echo a >>table; sbatch post; {wait} && echo b >>table")
+    began(me, one := int(me("submit", "--env", f"TOWLINE_WRITABLE={flags}", "one").stdout))
+    (flags / "go").touch(), me("wait", one, status=1), me("wait", one + 1), (flags / "mended").touch()
+    me("rerun", *options, one), me("wait", one + 2), me("wait", one + 3)
+    for job in (one, one + 1, one + 3):
+        me("fetch", job, ".")
+    assert [path.read_text().split() for path in me.cwd.glob("table*")] == [["head", "a", "b", "mean"]]
+
+
+@pytest.mark.parametrize("by_hand", [False, True])
+def test_a_delivering_chain_is_run_again_in_order(me, tmp_path, by_hand):
+    (flags := tmp_path / "flags").mkdir(), (out := tmp_path / "out").mkdir(), (flags / "try").write_text("first")
+    write = f"echo $1 $(cat {flags}/try) | tee restart.nc >$1.nc"
+    scripts(me, leg=write if by_hand else f"{write}; [ $1 = 3 ] || sbatch leg $(($1 + 1))")
+    submit = "submit", "--env", f"TOWLINE_WRITABLE={flags}", "--deliver", f"*.nc:local:{out}"
+    one = int(me(*submit, "leg", 1).stdout)
+    for leg in (2, 3) if by_hand else ():
+        scripts(me, leg=f"#SBATCH -d afterok:{one + leg - 2}\n{write}")
+        me(*submit, "leg", leg)
+    for job in range(one, one + 6):
+        if job == one + 3:
+            (flags / "try").write_text("second"), me("rerun", f"{one}-{one + 2}")
+        me("wait", job, "--timeout", "100s")
+    assert [path.read_text() for path in sorted(out.glob("*.nc"))] == [f"{leg} second\n" for leg in (1, 2, 3, 3)]
+
+
+def test_the_follower_of_a_last_leg_is_run_again_with_its_chain(me, tmp_path):
+    (flags := tmp_path / "flags").mkdir()
+    scripts(me, leg=f"if [ $1 = 3 ]; then {fails_until(flags / 'mended')}; else sbatch leg $(($1 + 1)); fi")
+    me("wait", one := int(me("submit", "--env", f"TOWLINE_WRITABLE={flags}", "leg", 1).stdout)), me("wait", one + 1)
+    me("submit", "-n", 1, "--input-from", f"{one + 2}:table", "--", "cat", "table"), me("wait", one + 3, status=1)
+    (flags / "mended").touch()
+    _, follower = me("rerun", f"{one}-{one + 3}").stdout.split()
+    me("wait", follower)
+    assert printed(me, follower) == ["good"]
+
+
+def test_an_arrays_id_means_the_second_rerun_of_a_member(me, tmp_path):
+    (flags := tmp_path / "flags").mkdir()
+    scripts(me, twice=f"#SBATCH -a 1-2\n[ $SLURM_ARRAY_TASK_ID = 1 ] || [ -e {flags}/mended ]")
+    first, second = me("submit", "--env", f"TOWLINE_WRITABLE={flags}", "twice").stdout.split()
+    me("wait", first, second, status=1), me("wait", failed := me("rerun", second).stdout.strip(), status=1)
+    (flags / "mended").touch(), me("rerun", second)
+    scripts(me, analysis=f"#SBATCH -d afterok:{first}\ntrue")
+    me("wait", me("submit", "analysis").stdout.strip())
+    me("remove", failed), me("wait", "twice:1-2")
 
 
 def test_singleton_keeps_the_chains_of_members_with_templates_apart(me):

@@ -51,10 +51,8 @@ class Puts:
 
 def signal_ranks(hosted: "HostedLaunch", number: int) -> bool:
     live = {rank: each for rank, each in hosted.ranks.items() if rank in hosted.own_ranks and each.status is None}
-    job = hosted.world.checker.jobs.get(hosted.gang.job)
-    has_forgotten = hosted.world.lost_a_disk and not (job and job.has_gone_back)  # see lost-disk-lets-signal-come-early
     for rank, process in live.items():
-        require(process.steps >= HANDLER_STEP or has_forgotten, f"rank {rank} had no handler for a signal")
+        require(process.steps >= HANDLER_STEP, f"rank {rank} had no handler for a signal")
         hosted.world.events.came(hosted, rank, (str(number), process.steps))
     return bool(live)
 

@@ -18,7 +18,7 @@ from towline.client.fetching.destination import Fetch, Part, write_job
 from towline.client.fetching.following import Chain
 from towline.client.fetching.merging import OnConflict
 from towline.client.fetching.receipts import deployment_of
-from towline.client.fetching.record import Owner, count_if_whole, identity_of, prune_records
+from towline.client.fetching.record import Owner, count_if_whole, identity_of, prune_records, tries_of
 from towline.client.fetching.view import written_directories
 from towline.client.session import Session
 from towline.host.tasks import batches, for_each
@@ -160,7 +160,7 @@ async def _write(session: Session, shared: Fetch, job: JobStatus, directory: Pat
         return []
     identity, goes_on = identity_of(job), job.state not in ENDED
     shared.own_jobs.update([identity] if job.user == session.network.identity.name else [])
-    shared.rerun_of[identity], shared.deployment = job.rerun_of, deployment_of(session.network.home)
+    shared.rerun_of[identity], shared.deployment = tries_of(job), deployment_of(session.network.home)
     shared.datasets = [path for paths in session.network.deployment.datasets.values() for path in paths.values()]
     reader, root = session.store.reader(job.inputs.sites), os.path.realpath(os.fsencode(directory))
     owners = {job.id: Owner.JOB} if job.member is None else {str(job.member): Owner.MEMBER}

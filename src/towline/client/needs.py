@@ -128,9 +128,10 @@ def _named_by(word: str, jobs: dict[str, list[JobStatus]], own: Sequence[JobStat
 
 def _meant(word: str, named: list[JobStatus], own: Sequence[JobStatus]) -> list[JobStatus]:
     """To a queue, the id of an array's first member stands for all of them. Each one's newest try is meant."""
-    members = [each for each in own if each.array_id == word]
-    repeated = {id for each in members for id in each.rerun_of}
-    return [each for each in members if each.id not in repeated] or named
+    tries = sorted((each for each in own if each.array_id == word), key=lambda each: int(each.id))
+    repeated = {id for each in tries for id in each.rerun_of}
+    newest = {each.id if each.member is None else each.member: each for each in tries if each.id not in repeated}
+    return list(newest.values()) or named
 
 
 def _namesakes(spec: JobSpec, own: Sequence[JobStatus], received: Received, written: Sequence[Received]) -> list[JobId]:

@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-from towline.client.fetching.record import Owner, has_record, identity_of, is_earlier_try, load_record
+from towline.client.fetching.record import Owner, has_record, identity_of, is_earlier_try, load_record, tries_of
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.jobs import JobStatus
 
@@ -44,7 +44,7 @@ def _may_take(folder: Path, job: JobStatus, rivals: Sequence[JobStatus]) -> bool
     others = holders - {identity} if record.owner is not Owner.JOB else set()  # the caller refuses a plain job's
     is_newest_try = all(each.id in (job.id, *job.rerun_of) for each in rivals)
     is_unrivalled = is_newest_try or (identity in holders and not any(job.id in each.rerun_of for each in rivals))
-    return is_unrivalled and all(is_earlier_try(other, identity, job.rerun_of) for other in others)
+    return is_unrivalled and all(is_earlier_try(other, identity, tries_of(job)) for other in others)
 
 
 def _has_folders(directory: Path, job: JobStatus) -> bool:

@@ -265,6 +265,7 @@ class CutStored(Message):
     store_s: float = 0.0
     left_behind: list[str] = []  # some of the open files that are too large to travel with it
     calls: list[bytes] = []  # as in `ScriptState`
+    events: dict[str, str] = {}  # as `EventsTaken.problems`, which this report may overtake through another site
     at_boundary: bool = False
     unasked: bool = False
     is_under_notice: bool = False  # one of its pilots. The agent's news of that may come later than this report
@@ -292,6 +293,7 @@ class Exited(Message):
     cause: Failure | None = None  # None: success
     killed: str = ""  # names what a program that succeeded had left running in the background
     calls: list[bytes] = []  # as in `ScriptState`
+    events: dict[str, str] = {}  # as in `CutStored`
 
     @property
     def failure(self) -> str | None:
@@ -313,6 +315,7 @@ class Terminated(Message):
     root: Digest | None
     sites: list[str]
     calls: list[bytes] = []  # as in `ScriptState`
+    events: dict[str, str] = {}  # as in `CutStored`
 
 
 class EventsTaken(Message):

@@ -14,7 +14,7 @@ from blake3 import blake3
 
 from towline.client.fetching.ledger import VOID, Ledgers, Lines, Pending, Piece
 from towline.client.fetching.receipts import Receipt
-from towline.client.fetching.record import Descent, Record, Written, is_as
+from towline.client.fetching.record import Descent, Record, Written, inputs_in, is_as
 from towline.client.fetching.view import NO_INODE, Item, Items, Source
 from towline.protocol.base import JobId, Refusal
 from towline.store.tree import Directory, Extent, File, Symlink, is_within, parents_of
@@ -316,6 +316,9 @@ class Planner:
             return False  # an earlier try's change goes, though this one has left the input alone
         return item.is_same(self.sent.get(real))
 
+    def _has_same_origins(self, written: Written) -> bool:
+        return self.descent.repeats(written.job) and inputs_in(written.job) == inputs_in(self.job)
+
     def _comes_again(self, item: Item, last: Written) -> bool:
         """Of a file that has gone since it was written. The end of `run` may be the last chance to get a result."""
         is_result = item.source is Source.OWN and not item.is_same(self.sent.get(item.entry.path))
@@ -368,7 +371,7 @@ class Planner:
             status, last, sent = self._plan.found[real], self._last_fetched(real), self.sent.get(real)
             if not isinstance(known := self.known(real, status), File):
                 continue
-            if (written := self.record.written.get(real)) and written.origin >= 0 and self.descent.repeats(written.job):
+            if (written := self.record.written.get(real)) and written.origin >= 0 and self._has_same_origins(written):
                 last = written
             if last and known is last.entry:
                 is_same_file = last.origin == inode if last.origin >= 0 else real in names

@@ -153,7 +153,17 @@ def identity_of(job: JobStatus) -> str:
 
 def is_earlier_try(other: str, job: str, rerun_of: Sequence[JobId]) -> bool:
     """Each is an id, a time and the inputs. The id alone may be that of another deployment's job."""
-    return other != job and other.partition(" ")[0] in rerun_of and other.split()[-1] == job.split()[-1]
+    has_same_inputs = other.partition(" ")[0] in rerun_of and inputs_in(other) == inputs_in(job)
+    return other != job and (has_same_inputs or other.rpartition(" ")[0] + " " in rerun_of)
+
+
+def inputs_in(identity: str) -> str:
+    return identity.split()[-1]
+
+
+def tries_of(job: JobStatus) -> list[str]:
+    """For `is_earlier_try`: their ids, and how the identities begin of those that may have had other inputs."""
+    return [*job.rerun_of, *(f"{id} {at} " for id, at in job.tries_submitted_at.items())]
 
 
 def state_folder() -> Path:

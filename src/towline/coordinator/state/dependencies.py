@@ -7,6 +7,7 @@
 - Once all have completed, a new tree is stored: its own inputs, with the files that it takes. One commit, made when
   that tree is durable at two sites, puts it in the place of the inputs. From then on the job needs no other.
 - Until that commit, the jobs that give it files cannot be removed, so the chunks that the tree names are kept.
+- A rerun may need a leg that another rerun has yet to submit again. It follows that chain until the leg has its id.
 - Nothing else is stored. A new leader starts the work again.
 """
 
@@ -19,8 +20,10 @@ from towline.coordinator.state.context import Context
 from towline.coordinator.state.followed import Givers, givers_of, has_settled, why_not_followed
 from towline.coordinator.state.instructions import GatherInputs, ReadAhead, Source
 from towline.coordinator.state.job_states import Ended
+from towline.coordinator.state.legs import needing, next_repeat, replaced_after
 from towline.coordinator.state.machine.events import CannotRun
 from towline.coordinator.state.records import Job
+from towline.coordinator.state.removed_side_jobs import forget_unwanted
 from towline.coordinator.state.replication import Copying, Replication
 from towline.coordinator.state.retention import Retention
 from towline.coordinator.state.sizes import SIZES
@@ -33,6 +36,10 @@ from towline.protocol.steps import spans_of
 from towline.store.api import StoreError
 
 _MOST_REASON_CHARS = 200
+_GIVEN_UP = (
+    "it would lack the changes of job {}, which was removed, and whose room the stores have needed since. Fetch the job"
+    " that submitted this one to where you fetched that job, and submit this one from there"
+)
 
 Gathered = Stored | StoreError | Refusal
 
@@ -67,12 +74,18 @@ class Dependencies:
         self._waiting: dict[JobId, _Waiting] = {}
         self._needed_by: dict[JobId, dict[JobId, None]] = defaultdict(dict)
         self._last_givers: tuple[object, Givers] = None, Givers()
+        self._look_at_s = context.now_s
         # A new leader takes a while to look at each job of a long queue, but what they need is kept from the start.
         specs, ended = context.tables.specs, context.tables.index.ended
         self._untracked = {name for name, spec in specs.items() if spec.needs and spec.waits and name not in ended}
         for name in sorted(self._untracked, key=int):
             for needed in specs[name].needs:
                 self._needed_by[needed][name] = None
+
+    def tick(self) -> None:
+        if self._context.now_s >= self._look_at_s:
+            self._look_at_s = self._context.now_s + self._context.timing.lease_s
+            forget_unwanted(self._context)
 
     def awaits_an_end(self, job: Job) -> bool:
         """Whether nothing is to be done for it until a job that it needs ends, which makes it due."""
@@ -104,6 +117,7 @@ class Dependencies:
         if not self._waits(job):
             self._forget(job)
             return self._tell_those_waiting(job) if job.outcome else None
+        self._follow_repeats(job)
         waiting, context = self._track(job), self._context
         if waiting.failure:
             context.apply(job, CannotRun(waiting.failure))
@@ -111,12 +125,31 @@ class Dependencies:
             self._follow_copy(job, waiting, waiting.copying)
         elif waiting.unfinished or waiting.ticket is not None or context.now_s < waiting.retry_at_s:
             pass
+        elif context.tables.specs[job.id].keeps_inputs:
+            self._release(job, context.tables.specs[job.id].inputs)
         elif cause := self._needs_no_rescue(job):
             context.apply(job, CannotRun(cause))
         elif (spec := context.tables.specs[job.id]).input_from or (spec.queue and spec.queue.follows):
             self._gather(job, waiting)
         else:
             self._release(job, context.tables.specs[job.id].inputs)
+
+    def _follow_repeats(self, job: Job) -> None:
+        """If a chain ends before it has submitted a needed leg again, the old leg counts."""
+        context, tables = self._context, self._context.tables
+        spec = tables.specs[job.id]
+        callers, new_ids = dict(spec.awaits_repeats), dict[JobId, JobId]()
+        for name in callers:
+            while name not in new_ids and (
+                not (caller := tables.jobs.get(callers[name])) or has_settled(context, caller)
+            ):
+                leg, repeat = next_repeat(context, name, callers[name]) or (name, name)
+                (new_ids if leg == name else callers)[name] = repeat
+        if new_ids or callers != spec.awaits_repeats:
+            self._forget(job)
+            context.before_change(job)
+            tables.specs.put(job.id, needing(replace(spec, awaits_repeats=callers), new_ids))
+            context.touch(job.id)
 
     def gathered(self, name: JobId, ticket: int, result: Gathered) -> None:
         context, waiting = self._context, self._waiting.get(name)
@@ -147,11 +180,16 @@ class Dependencies:
             for name in spec.needs:
                 self._needed_by[name][job.id] = None
                 self._note(job.id, name)
+            for name in spec.awaits_repeats.values():
+                waiting.unnamed.add(name)
+                self._needed_by[name][job.id] = None
         return waiting
 
     def _is_met(self, waiter: JobId, needed: Job) -> bool:
         """To cancel a job ends its chain, which a script that always submits itself would otherwise carry on."""
-        queue = self._context.tables.specs[waiter].queue
+        if (spec := self._context.tables.specs[waiter]).keeps_inputs or needed.id in spec.awaits_repeats:
+            return needed.outcome is not None
+        queue = spec.queue
         ending = queue.follows.get(needed.id, "any" if needed.id in queue.only_after else "ok") if queue else "ok"
         if needed.outcome is None or (needed.outcome == "cancelled" and queue and needed.id == queue.submitter):
             return False
@@ -173,6 +211,8 @@ class Dependencies:
 
     def _note(self, waiter: JobId, name: JobId) -> None:
         waiting, needed = self._waiting[waiter], self._context.tables.jobs.get(name)
+        if name in self._context.tables.specs[waiter].awaits_repeats:
+            return
         if needed and needed.awaits_delivery(self._context.tables.specs[name]):
             return
         spec, has_ended = self._context.tables.specs[waiter], needed is None or needed.outcome is not None
@@ -195,7 +235,7 @@ class Dependencies:
                     self._wake(name)
                 elif ended.outcome == "completed" and ended.id not in waiting.unfinished:
                     self._read_ahead(name, ended)
-            elif waiting and ended.id in waiting.unnamed:
+            if waiting and ended.id in waiting.unnamed:
                 self._wake(name)
 
     def _wake(self, waiter: JobId) -> None:
@@ -229,6 +269,9 @@ class Dependencies:
             waiting.obstacle = waits.AwaitsJobs(_jobs(givers.awaited), may_fail=True)
             return
         for name, followed in givers.ended.items():
+            if (removed := context.tables.removed_side_jobs.get(name)) and removed.is_given_up:
+                context.apply(job, CannotRun(stops.InputsRefused(_GIVEN_UP.format(name))))
+                return
             if replication.is_lost((followed.result or followed.inputs).root):
                 context.apply(job, CannotRun(stops.NeededOutputDestroyed(name)))
                 return
@@ -286,13 +329,16 @@ class Dependencies:
         context.before_change(job)
         queue, givers = spec.queue, self._waiting[job.id].followed
         beside, failed = spans_of(sorted(givers.beside)), spans_of(sorted(givers.failed_beside))
-        queue = replace(queue, beside=beside, failed_beside=failed) if queue and queue.follows else queue
+        if spec.keeps_inputs:
+            spec = replace(spec, replaces_deliveries_of=replaced_after(context, spec))
+        elif queue and queue.follows:
+            queue = replace(queue, beside=beside, failed_beside=failed)
         context.tables.specs.put(job.id, replace(spec, inputs=inputs, submitted_inputs=spec.inputs, queue=queue))
         context.garbage_marks += 1
         context.promise(job.id)
         spec = _without(spec, missing := self._waiting[job.id].missing)
         verb = "completed" if all(context.tables.jobs[name].outcome == "completed" for name in spec.needs) else "ended"
-        gave = bool(spec.input_from) or inputs != spec.inputs
+        gave = bool(spec.input_from and not spec.keeps_inputs) or inputs != spec.inputs
         texts = [f"{_jobs(spec.needs)} {verb}" + ", and gave it files" * gave] if spec.needs else []
         texts += [f"it does without {_jobs(list(missing))}, which did not complete"] if missing else []
         context.narrate(job, "ready", "; ".join(texts))

@@ -34,6 +34,20 @@ class Givers:
     failed_beside: list[int] = field(default_factory=list)  # and those that a rerun may yet mend
 
 
+def _spec_of(context: Context, name: JobId) -> JobSpec:
+    return removed.spec if (removed := context.tables.removed_side_jobs.get(name)) else context.tables.specs[name]
+
+
+def _job_of(context: Context, name: JobId) -> Job | None:
+    return removed.job if (removed := context.tables.removed_side_jobs.get(name)) else context.tables.jobs.get(name)
+
+
+def submitter_of(context: Context, name: JobId) -> JobId:
+    """A branch of a leg has none."""
+    is_known = name in context.tables.specs or name in context.tables.removed_side_jobs
+    return queue.submitter if is_known and (queue := _spec_of(context, name).queue) and queue.alias else ""
+
+
 def why_not_followed(context: Context, spec: JobSpec) -> str:
     """Files can be brought only into the job's own directory. Anywhere else it would find stale ones."""
     for name in spec.queue.follows if spec.queue else ():
@@ -52,7 +66,7 @@ def has_settled(context: Context, job: Job) -> bool:
     if job.counted_calls:
         return False
     is_being_copied = job.exit is not None and not job.exit.is_missing
-    return bool(job.outcome) and not is_being_copied and not job.awaits_delivery(context.tables.specs[job.id])
+    return bool(job.outcome) and not is_being_copied and not job.awaits_delivery(_spec_of(context, job.id))
 
 
 def givers_of(context: Context, replication: Replication, job: Job, spec: JobSpec) -> Givers:
@@ -79,7 +93,7 @@ def givers_of(context: Context, replication: Replication, job: Job, spec: JobSpe
                 givers.awaited.append(other.id)
             continue
         givers.failed_beside += [int(other.id)] * _has_failed(other)
-        if not (is_had or tables.specs[other.id].waits):
+        if not (is_had or _spec_of(context, other.id).waits):
             ended.append(_followed(context, replication, other, spec, is_named=False))
     ended.sort(key=lambda each: (each.run.ended_ns, each.run.job))
     givers.ended = {str(each.run.job): each for each in ended}
@@ -99,9 +113,11 @@ def _side_jobs(context: Context, job: Job, submitter: JobId, followed: set[JobId
     had = dict.fromkeys(map(str, numbers_in(queue.failed_beside if queue else ())))
     names = [*had, *map(str, numbers_in(queue.beside or ()))] if queue else []
     for index in range(caller.calls_taken):
-        call = submission_name(caller.user, key_of_call(caller, index))
+        call = submission_name(caller.user, key_of_call(caller.id, index))
         if call != job.origin and (submission := tables.submissions.get(call)):
             names += submission.jobs
+    removed = (each.job for each in tables.removed_side_jobs.values() if each.job.origin != job.origin)
+    names += (each.id for each in removed if submitter_of(context, each.id) == submitter)
     others = newest_tries(context, [name for name in names if name not in followed])
     return [
         (other, other.id in had)
@@ -113,13 +129,17 @@ def _side_jobs(context: Context, job: Job, submitter: JobId, followed: set[JobId
 def newest_tries(context: Context, names: list[JobId]) -> list[Job]:
     """For jobs that scripts have submitted. A rerun has the alias of the job that it repeats."""
     tables = context.tables
-    newest = {job.id: job for job in filter(None, map(tables.jobs.get, names))}
+    newest = {job.id: job for job in filter(None, (_job_of(context, name) for name in names))}
+    reruns = {name: each.job for name, each in tables.removed_side_jobs.items() if each.job.rerun_of}
     for job in {job.origin: job for job in newest.values()}.values():
-        queue, first = tables.specs[job.id].queue, tables.submissions.get(job.origin)
+        queue, first = _spec_of(context, job.id).queue, tables.submissions.get(job.origin)
         for name in tables.catalog.by_queue_id(job.user, queue.alias) if queue else ():
             if not (first and int(name) <= int(first.jobs[-1])) and (rerun := tables.jobs.get(name)):
-                newest.update((old, rerun) for old in rerun.rerun_of if old in newest)
-    return list({job.id: job for job in newest.values()}.values())
+                reruns[name] = rerun
+    for rerun in (reruns[name] for name in sorted(reruns, key=int)):  # one from another call belongs to another chain
+        newest.update((old, rerun) for old in rerun.rerun_of if old in newest and newest[old].origin == rerun.origin)
+    kept = (job for job in newest.values() if job.outcome == "completed" or job.id not in tables.removed_side_jobs)
+    return list({job.id: job for job in kept}.values())
 
 
 def _followed(context: Context, replication: Replication, job: Job, taker: JobSpec, is_named: bool = True) -> Followed:
@@ -132,7 +152,7 @@ def _followed(context: Context, replication: Replication, job: Job, taker: JobSp
 
 def _one_try(context: Context, replication: Replication, job: Job, taker: JobSpec, is_named: bool) -> Followed:
     assert isinstance(job.state, Ended)
-    spec = context.tables.specs[job.id]
+    spec = _spec_of(context, job.id)
     run = Run(int(job.id), int(job.submitted_at * 1e9), int(job.state.at * 1e9))
     parents = [each.parent for each in spec.branchings] if job.branch_point else []  # later legs have them too
     run.earlier_tries, run.parents = list(map(int, job.rerun_of + parents)), list(map(int, parents))

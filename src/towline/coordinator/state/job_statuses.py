@@ -78,6 +78,7 @@ class JobStatuses:
             saved_s=job.progress_s,
             goes_on_from=job.goes_on_from,
             rerun_of=job.rerun_of,
+            tries_submitted_at=job.tries_submitted_at,
             branched_from=spec.branchings[-1].parent if spec.branchings else "",
             array_id=spec.queue.array_id if spec.queue else "",
             alias=spec.queue.alias if spec.queue else "",

@@ -1,21 +1,17 @@
-"""What a user's cancel, rerun or removal of some jobs means for the rest of their chains."""
+"""What a user's cancel or rerun of some jobs means for the rest of their chains."""
 
-import bisect
-import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
+from graphlib import TopologicalSorter
+
+from msgspec.structs import replace
 
 from towline.coordinator.state.context import Context
-from towline.coordinator.state.followed import has_settled, newest_tries
+from towline.coordinator.state.followed import submitter_of
 from towline.coordinator.state.records import Job
-from towline.protocol.base import JobId, Refusal
-
-_SUBMITTING = re.compile(rb"(?m)^(?![ \t]*#).*\b(?:sbatch|qsub)\b")
-
-
-def _submitter_of(context: Context, name: JobId) -> JobId:
-    """A branch of a leg has none."""
-    spec = context.tables.specs.get(name)
-    return spec.queue.submitter if spec and spec.queue and spec.queue.alias else ""
+from towline.coordinator.state.retention import key_of_call, submission_name
+from towline.protocol.base import JobId
+from towline.protocol.jobs import JobSpec
+from towline.protocol.steps import numbers_in, spans_of
 
 
 def may_outlast_cancel(context: Context, job: Job) -> bool:
@@ -33,63 +29,96 @@ def without_descendants(context: Context, jobs: Sequence[Job]) -> list[Job]:
     """Leaves out those that another of them has submitted, directly or not, since its rerun will do so again."""
     is_repeated = {"": False} | {job.id: True for job in jobs}
     for job in jobs:
-        line = [_submitter_of(context, job.id)]
+        line = [submitter_of(context, job.id)]
         while line[-1] not in is_repeated:
-            line.append(_submitter_of(context, line[-1]) if len(jobs) > 1 else "")
+            line.append(submitter_of(context, line[-1]) if len(jobs) > 1 else "")
         is_repeated |= dict.fromkeys(line, is_repeated[line[-1]])
-    return [job for job in jobs if not is_repeated[_submitter_of(context, job.id)]]
+    return [job for job in jobs if not is_repeated[submitter_of(context, job.id)]]
 
 
-def refuse_stranded(context: Context, named: Sequence[Job], repeated: Sequence[Job]) -> None:
-    """A job that is left out gets its new id only when it is submitted again, so no rerun can wait for it."""
-    left_out = {job.id for job in named} - {job.id for job in repeated}
+def specs_for_rerun(context: Context, named: Sequence[Job], repeated: Sequence[Job]) -> list[JobSpec]:
+    """One for each of the `repeated`, which are the `named` without their descendants. They still have the old ids."""
+    tables, specs = context.tables, []
+    delivering = {job.id for job in named if tables.specs[job.id].deliveries}
+    before = _nearest_among(context, delivering)
+    replaced, firsts = _chains_of(context, before), {job.id: job.id for job in repeated}
+    left_out = {job.id for job in named} - firsts.keys()
+    for name in sorted(left_out, key=int):
+        firsts[name] = next(firsts[each] for each in _line_of(context, name) if each in firsts)
     for job in repeated:
-        if (spec := context.tables.specs[job.id]).waits and (lacked := left_out.intersection(spec.needs)):
-            raise Refusal(
-                f"job {job.id} needs job {min(lacked, key=int)}, which another of these will submit again under a new"
-                f" id. Rerun the others without job {job.id}, and submit it again once that id is known"
-            )
+        spec = replace(tables.specs[job.id], replaces_deliveries_of=replaced.get(job.id, []))
+        if before.get(job.id) and not spec.waits:
+            spec.needs, spec.keeps_inputs = sorted(before[job.id], key=int), True
+            spec.submitted_inputs = spec.needs_at_least = None
+        if spec.waits and left_out:
+            spec.awaits_repeats = spec.awaits_repeats | {name: firsts[name] for name in spec.needs if name in left_out}
+        specs.append(spec)
+    return specs
 
 
-def refuse_removal_of_side_jobs(context: Context, jobs: Sequence[Job]) -> None:
-    """See `followed.py`. One that has failed may go, unless it has a rerun, which is found through it."""
-    sides = {job.id: job for job in jobs if _submitter_of(context, job.id) and not job.calls_taken}
-    giving = (job for job in newest_tries(context, list(sides)) if job.outcome in (None, "completed"))
-    kept = {name for job in giving for name in (job.id, *job.rerun_of) if name in sides}
-    due = [sides[name] for name in sorted(kept, key=int) if has_settled(context, sides[name])]
-    for side, taker in _takers(context, due) if due else ():
-        raise Refusal(
-            f"job {side.id} cannot be removed yet, since the chain of job {taker} has yet to get its changes. Try again"
-            " when that chain's next job has started, or the chain has ended",
-            "needed",
-        )
+def _line_of(context: Context, name: JobId) -> Iterator[JobId]:
+    """The job, its submitter, and so on."""
+    while name:
+        yield name
+        name = submitter_of(context, name)
 
 
-def _takers(context: Context, sides: Sequence[Job]) -> Iterator[tuple[Job, JobId]]:
-    """Pairs of one of these and a job that is to get its changes, or to pass it on to its next leg."""
-    tables = context.tables
-    by_try = {int(name): job for job in sides for name in (*job.rerun_of, job.id)}
-    numbers, by_call = sorted(by_try), dict[JobId, dict[str, Job]]()
-    for job in sides:
-        by_call.setdefault(_submitter_of(context, job.id), {})[job.origin] = job
-    calling = (job.id for job in tables.index.ended.values() if job.counted_calls)
-    for name in (*tables.index.begun, *calling, *tables.index.fresh):
-        if not ((queue := (spec := tables.specs[name]).queue) and queue.submitter):
-            continue
-        if spec.waits:
-            calls = by_call.get(queue.submitter, {})
-            yield from ((job, name) for origin, job in calls.items() if origin != tables.jobs[name].origin)
-            if not ((caller := tables.specs.get(queue.submitter)) and (queue := caller.queue)):
-                continue
-        for first, last in (*(queue.beside or ()), *queue.failed_beside):
-            at = bisect.bisect_left(numbers, first)
-            if at < len(numbers) and numbers[at] <= last and (spec.waits or _may_submit(context, tables.jobs[name])):
-                yield by_try[numbers[at]], name
+def _nearest_among(context: Context, names: Collection[JobId]) -> dict[JobId, set[JobId]]:
+    """For each of these, those of them that it has waited for, directly or through other jobs."""
+    specs, first, todo, seen = context.tables.specs, min(map(int, names), default=0), list(names), set(names)
+    needs, nearest = dict[JobId, list[JobId]](), dict[JobId, set[JobId]]()
+    for name in todo:
+        needs[name] = [each for each in specs[name].needs if int(each) >= first and each in specs]
+        todo += (each for each in needs[name] if each not in seen)
+        seen.update(needs[name])
+    for name in TopologicalSorter(needs).static_order():
+        nearest[name] = {found for each in needs[name] for found in ([each] if each in names else nearest[each])}
+    return {name: nearest[name] for name in names}
 
 
-def _may_submit(context: Context, job: Job) -> bool:
-    """Only its end can show that it does not. But a driver's independent jobs must not keep each other."""
-    spec, caller = context.tables.specs[job.id], context.tables.specs.get(_submitter_of(context, job.id))
-    if job.calls_taken or job.counted_calls or (job.exit and job.exit.calls) or (caller and caller.name == spec.name):
-        return True
-    return bool(spec.queue and _SUBMITTING.search(spec.queue.script))
+def _chains_of(context: Context, before: dict[JobId, set[JobId]]) -> dict[JobId, list[tuple[int, int]]]:
+    """For each of these jobs: those that are linked with it, their other tries, and all that those have submitted."""
+    tables, chains = context.tables, dict[JobId, list[tuple[int, int]]]()
+    linked = {name: set(others) for name, others in before.items()}
+    for name, other in ((name, other) for name, others in before.items() for other in others):
+        linked[other].add(name)
+    for start in (name for name in sorted(before, key=int) if name not in chains):
+        todo, seen = [start], {start}
+        for job in filter(None, map(tables.jobs.get, todo)):
+            keys = (submission_name(job.user, key_of_call(job.id, index)) for index in range(job.calls_taken))
+            made = (name for each in filter(None, map(tables.submissions.get, keys)) for name in each.jobs)
+            todo += (new := {*linked.get(job.id, ()), *job.rerun_of, *job.reruns, *made} - seen)
+            seen |= new
+        chains |= dict.fromkeys(seen & before.keys(), spans_of(sorted(map(int, seen))))
+    return chains
+
+
+def replaced_after(context: Context, spec: JobSpec) -> list[tuple[int, int]]:
+    """For a job that has waited only to deliver after others. Its inputs do not hold their versions."""
+    others = (each for name in spec.needs for each in _line_of(context, name))
+    specs: Iterable[JobSpec] = (spec, *(context.tables.specs[name] for name in spec.needs))
+    spans = {span for each in specs for span in each.replaces_deliveries_of}
+    return spans_of(sorted({*map(int, others), *numbers_in(spans)}))
+
+
+def next_repeat(context: Context, needed: JobId, caller: JobId) -> tuple[JobId, JobId] | None:
+    """Of the needed job and the legs before it, the one that the caller has submitted again, with its new id."""
+    for old in filter(None, map(context.tables.jobs.get, _line_of(context, needed))):
+        if new := [name for name in old.reruns if submitter_of(context, name) == caller]:
+            return old.id, new[-1]
+    return None
+
+
+def needing(spec: JobSpec, new_ids: dict[JobId, JobId]) -> JobSpec:
+    def renamed(jobs: list[JobId]) -> list[JobId]:
+        return [new_ids.get(job, job) for job in jobs]
+
+    input_from = [replace(taken, jobs=renamed(taken.jobs)) for taken in spec.input_from]
+    if queue := spec.queue:
+        follows = dict(zip(renamed(list(queue.follows)), queue.follows.values(), strict=True))
+        queue = replace(queue, one_must_fail=list(map(renamed, queue.one_must_fail)))
+        queue.only_after = renamed(queue.only_after)
+        spec = replace(spec, queue=replace(queue, follows=follows, submitter=renamed([queue.submitter])[0]))
+    callers = dict(zip(spec.awaits_repeats, renamed(list(spec.awaits_repeats.values())), strict=True))
+    callers = {job: caller for job, caller in callers.items() if job not in new_ids}
+    return replace(spec, needs=renamed(spec.needs), input_from=input_from, awaits_repeats=callers)

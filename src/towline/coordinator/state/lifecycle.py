@@ -187,6 +187,8 @@ class Lifecycle:
             return
         if not any(node.endpoint.site == site for node in incarnation.nodes):
             return
+        if isinstance(report, orders.CutStored | orders.Exited | orders.Terminated):
+            self.user_events.settle(job, report.events)
         match report:
             case orders.Accepted():
                 self.incarnations.accepted(job, site)
@@ -284,6 +286,7 @@ class Lifecycle:
         self.incarnations.tick()
         self.obstacles.epochs.tick()
         self.user_events.copies.tick()
+        self.dependencies.tick()
         self._context.due_soon.update(self._busy)
         self._context.due_later.update(self._blocked)
 

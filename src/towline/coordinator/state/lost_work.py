@@ -87,6 +87,9 @@ class CatchingUp:
         if job.incarnation:
             self.advance(job)
             self._context.apply(job, events.WentBack(self.lost_work(job), not stands_at_checkpoint(job)))
+        meta = self._context.tables.meta
+        if int(job.id) < meta.first_job_after_loss and job.epoch <= meta.skipped_epochs:
+            self._context.apply(job, events.WentBack(job.lost_work, had_run_on=True))
         self._runs.pop(job.id, None)
 
     def lost_work(self, job: Job) -> LostWork | None:

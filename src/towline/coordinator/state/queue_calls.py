@@ -4,6 +4,7 @@ One commit makes only a few jobs, or one large array. The calls that are left wa
 callers take turns. None is shown as ended, followed or removed before its last call has been taken.
 """
 
+import functools
 from collections import deque
 from collections.abc import Iterator, Sequence
 
@@ -14,6 +15,7 @@ from towline.coordinator.state.context import Context, Transition
 from towline.coordinator.state.job_states import HAS_EXIT, Ended
 from towline.coordinator.state.machine import events
 from towline.coordinator.state.records import Job
+from towline.coordinator.state.repeated_calls import EarlierCalls
 from towline.coordinator.state.sizes import SIZES
 from towline.coordinator.state.submissions import Submissions
 from towline.coordinator.state.tables import Tables
@@ -70,6 +72,7 @@ class QueueCalls:
         self._catalogs, self._room_jobs = _Catalogs(context.tables), max(1, SIZES.jobs_per_turn)
         self._callers = {job.id: None for job in context.tables.index.not_fresh() if job.counted_calls}
         self._rests_until_s = 0.0
+        self._earlier: dict[JobId, EarlierCalls] = {}  # of the reruns whose calls are being taken
         context.observers.append(self._follow)
 
     @property
@@ -119,10 +122,17 @@ class QueueCalls:
             self._context.apply(job, events.CallTaken())
         if not job.counted_calls:
             self._callers.pop(job.id, None)
+            self._earlier.pop(job.id, None)
+
+    def _repeated_by(self, job: Job, spec: JobSpec) -> dict[int | None, Job]:
+        if job.rerun_of and job.id not in self._earlier:
+            made_by = functools.partial(self._submissions.made_by, job.user)
+            self._earlier[job.id] = EarlierCalls(self._context.tables, job, made_by)
+        return self._earlier[job.id].take(spec) if job.rerun_of else {}
 
     def _waiting_of(self, job: Job, index: int) -> list[Job]:
         """The jobs of that call which have not ended."""
-        made = map(self._context.tables.jobs.get, self._submissions.made_by(job, index))
+        made = map(self._context.tables.jobs.get, self._submissions.made_by(job.user, job.id, index))
         return [each for each in made if each and not each.outcome]
 
     def _withdraw(self, job: Job, withdrawal: Withdrawal) -> None:
@@ -140,6 +150,7 @@ class QueueCalls:
         spec = replace(call.spec, inputs=own.inputs, bundle=own.bundle, datasets=own.datasets, needs=list(follows))
         spec.deliveries, spec.branchings = own.deliveries, own.branchings  # a branch repeats its parent's calls
         spec.max_time_s = own.max_time_s  # a rerun may have raised it since the call
+        spec.keeps_inputs, spec.replaces_deliveries_of = False, own.replaces_deliveries_of
         spec.queue = replace(queue, follows=follows, one_must_fail=one_must_fail, submitter=job.id)
         spec.queue.filled_for = _filled_for(own)
         if call.is_singleton and spec.queue.filled_for is not None:
@@ -152,7 +163,7 @@ class QueueCalls:
             self._submissions.check(job.user, specs)
         except Refusal as refusal:
             problem = str(refusal)
-        made = self._submissions.add_for(job, index, specs)
+        made = self._submissions.add_for(job, index, specs, self._repeated_by(job, spec))
         self._room_jobs -= len(made) * (1 + len(spec.needs) // _DEPENDENCIES_PER_JOB)
         context.narrate(job, "called", f"its script has submitted job {as_ranges(made)}, as {queue.alias}")
         for name in made if problem else ():

@@ -36,6 +36,7 @@ class Meta(Record):
     promised: int = 0  # the newest revision that holds a promise
     skipped_terms: int = 0  # after an accepted loss, terms and epochs up to these numbers are never used
     skipped_epochs: int = 0
+    first_job_after_loss: int = 0  # an earlier one may have run without these records showing it
     restored_term: int = 0  # `skipped_terms`, as of the last loss that an admin accepted
     epoch_floor: int = 0  # new epochs lie above it
     outlast_leases: bool = False  # epochs that were lost may hold leases, at any site
@@ -240,6 +241,8 @@ class Job(Record, omit_defaults=True):
     run_s: float = 0.0  # over all its incarnations; counted only if it has a limit
     goes_on_from: tuple[JobId, float] | None = None  # as in `JobStatus`
     rerun_of: list[JobId] = []  # as in `JobStatus`
+    tries_submitted_at: dict[JobId, float] = {}  # as in `JobStatus`
+    reruns: list[JobId] = []  # the last few jobs that have it in their `rerun_of`
     branch_point: BranchPoint | None = None
     epochs_before: int = 0  # the epochs of the job whose checkpoint this job continues
     tries_without_room: int = 0  # incarnations in a row whose work found no room in the stores
@@ -352,6 +355,19 @@ class Job(Record, omit_defaults=True):
         if self.outcome or self.is_live:
             return False
         return any(site in each.sources for each in [*self.candidates[-1:], self.exit] if each)
+
+
+class RemovedSideJob(Record):
+    """See `removed_side_jobs.py`."""
+
+    job: Job
+    spec: JobSpec
+    is_given_up: bool = False
+
+    @property
+    def roots(self) -> list[Digest]:
+        is_kept = self.job.outcome == "completed" and not self.is_given_up
+        return [root for root in (self.job.result, self.spec.inputs) if root and is_kept]
 
 
 class Submission(Record):

@@ -16,7 +16,7 @@ from towline.coordinator.state.records import Job, Pin, Upload
 from towline.coordinator.state.replication import Replication
 from towline.coordinator.state.tied_events import put_roots
 from towline.coordinator.state.upload_room import UploadRoom
-from towline.protocol.base import Digest, Incarnation, Refusal
+from towline.protocol.base import Digest, Incarnation, JobId, Refusal
 from towline.protocol.jobs import JobSpec, Stored
 from towline.protocol.store import Hold, Keep
 
@@ -32,8 +32,8 @@ def submission_name(user: str, key: str) -> str:
     return blake3(f"{user}\0{key}".encode()).hexdigest()[:32]
 
 
-def key_of_call(caller: Job, call: int) -> str:
-    return f"(call {call + 1} of job {caller.id})"
+def key_of_call(caller: JobId, call: int) -> str:
+    return f"(call {call + 1} of job {caller})"
 
 
 def counted_roots(job: Job, spec: JobSpec) -> Iterator[Digest]:
@@ -164,6 +164,8 @@ class Retention:
                 note(incarnation.resume)
                 if not replication.turns_away(site, incarnation.stored_sites):
                     note(incarnation.stored_root, incarnation.stored_sites)
+        for side in tables.removed_side_jobs.values():
+            ended.update((root, replication.holders(root)) for root in side.roots)
         for root in [root for root in archived.others if root not in live and root not in ended]:
             tables.copies.drop(root)
         copies = self._context.deployment.copies  # a stray part of a damaged root may be what its repair needs

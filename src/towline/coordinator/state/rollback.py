@@ -223,6 +223,7 @@ class RollbackRecovery:
             meta.skipped_terms, meta.lost_term = all_skips * SKIPPED_TERMS + term % SKIPPED_TERMS, 0
             meta.skipped_epochs = max(meta.skipped_epochs, meta.epoch_floor) + skips * SKIPPED_EPOCHS
             meta.next_job += skips * SKIPPED_JOBS
+            meta.first_job_after_loss = meta.next_job
             meta.revision += skips * SKIPPED_REVISIONS
             meta.outlast_leases = True
             meta.restored_term = meta.restored_term if meta.is_harmless else meta.skipped_terms

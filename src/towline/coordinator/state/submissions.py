@@ -15,11 +15,20 @@ from msgspec.structs import replace
 from towline.coordinator.state.admission import check_deliveries, check_key, check_specs
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.deliveries import first_record
+from towline.coordinator.state.followed import has_settled
 from towline.coordinator.state.instructions import AnswerSubmission
 from towline.coordinator.state.job_states import Queued
 from towline.coordinator.state.keys import fingerprint, refuse_incomparable, require_repeat
+from towline.coordinator.state.legs import needing
 from towline.coordinator.state.lifecycle import describe, introduce
-from towline.coordinator.state.machine.events import Branched, Continued, KeyGivenUp, Repeated
+from towline.coordinator.state.machine.events import (
+    Branched,
+    Continued,
+    DeliveryGivenUp,
+    KeyGivenUp,
+    Repeated,
+    RerunMade,
+)
 from towline.coordinator.state.records import Job, Submission
 from towline.coordinator.state.repeats import Repeats
 from towline.coordinator.state.replication import Copying, Replication
@@ -276,13 +285,13 @@ class Submissions:
                 spec = replace(spec, queue=replace(spec.queue, array_id=str(tables.meta.next_job - index)))
                 spec = _in_turn(spec, job.id) if index else spec
             tables.meta.next_job += 1
-            tables.specs.put(job.id, _needing(spec, repeats) if repeats and spec.waits else spec)
+            tables.specs.put(job.id, needing(spec, repeats) if repeats and spec.waits else spec)
             where = " and ".join(self._replication.holders(spec.inputs))
             context.narrate(job, "submitted", f"submitted by {job.user}; its inputs are durable at {where}")
             start = pending.starts[index] if pending.starts else None
             if pending.reruns:
                 old, goes_on = pending.reruns[index], isinstance(start, Continued)
-                context.apply(job, Repeated(old, tables.jobs.get(old), pending.puts[index], goes_on))
+                self._note_rerun(job, Repeated(old, tables.jobs.get(old), pending.puts[index], goes_on))
             if start:
                 context.apply(job, start)
             introduce(context, self._replication, job)
@@ -295,24 +304,37 @@ class Submissions:
         self._retention.close_upload(name)
         return jobs
 
+    def _note_rerun(self, job: Job, event: Repeated) -> None:
+        later = filter(None, map(self._context.tables.jobs.get, event.earlier.reruns if event.earlier else ()))
+        self._context.apply(job, replace(event, tries_submitted_at={each.id: each.submitted_at for each in later}))
+        for earlier in filter(None, map(self._context.tables.jobs.get, job.rerun_of)):
+            self._context.apply(earlier, RerunMade(job.id))
+            if earlier.outcome:  # the rerun delivers to the same places
+                self._context.apply(earlier, DeliveryGivenUp())
+
     def _new_job(self, id: JobId, user: str, submission: str, spec: JobSpec) -> Job:
         job = Job(id, user, self._context.unix_s, submission, Queued())
         return replace(job, delivery=first_record(self._context, job, spec)) if spec.deliveries else job
 
-    def made_by(self, caller: Job, call: int) -> list[JobId]:
-        return self.known(caller.user, key_of_call(caller, call)) or []
+    def made_by(self, user: str, caller: JobId, call: int) -> list[JobId]:
+        return self.known(user, key_of_call(caller, call)) or []
 
-    def add_for(self, caller: Job, call: int, specs: list[JobSpec]) -> list[JobId]:
-        """For jobs that name only the caller's roots, which are durable already."""
+    def add_for(self, caller: Job, call: int, specs: list[JobSpec], repeated: dict[int | None, Job]) -> list[JobId]:
+        """For jobs that name only the caller's roots, which are durable already. `repeated` is by member."""
         context, tables = self._context, self._context.tables
-        name = submission_name(caller.user, key_of_call(caller, call))
+        name = submission_name(caller.user, key_of_call(caller.id, call))
         jobs = [str(tables.meta.next_job + index) for index in range(len(specs))]
         tables.meta.next_job += len(jobs)
         tables.submissions.put(name, Submission(jobs=jobs, level=LEVEL, asked_in=tables.meta.revision))
         for each, spec in zip(jobs, specs, strict=True):
             job = self._new_job(each, caller.user, name, spec)
+            if (old := repeated.get(spec.member)) and spec.deliveries:
+                tries = filter(None, map(tables.jobs.get, [old.id, *old.reruns]))
+                spec = _after(spec, [other.id for other in tries if not has_settled(context, other)])
             tables.specs.put(each, spec if each == jobs[0] else _in_turn(spec, each))
             context.narrate(job, "submitted", f"submitted by the script of job {caller.id}")
+            if old:
+                self._note_rerun(job, Repeated(old.id, old, [], from_checkpoint=False, is_called=True))
             introduce(context, self._replication, job)
             context.promise(each)
         return jobs
@@ -335,21 +357,15 @@ def _in_turn(spec: JobSpec, job: JobId) -> JobSpec:
     return replace(spec, queue=queue, needs=[*spec.needs, before], needs_at_least=None if least is None else least + 1)
 
 
+def _after(spec: JobSpec, others: list[JobId]) -> JobSpec:
+    assert spec.queue
+    others = [name for name in others if name not in spec.needs]
+    queue = replace(spec.queue, only_after=[*spec.queue.only_after, *others])
+    return replace(spec, queue=queue, needs=[*spec.needs, *others])
+
+
 def _inherited_roots(starts: Sequence[Start], puts: Sequence[list[UserEvent]]) -> Iterator[Digest]:
     for start in filter(None, starts):
         yield start.point.checkpoint.root if isinstance(start, Branched) else start.earlier.kept[-1].root
     for each in (*puts, *(start.puts for start in starts if isinstance(start, Branched))):
         yield from (put.files for put in each if put.files)
-
-
-def _needing(spec: JobSpec, new_ids: dict[JobId, JobId]) -> JobSpec:
-    def renamed(jobs: list[JobId]) -> list[JobId]:
-        return [new_ids.get(job, job) for job in jobs]
-
-    input_from = [replace(taken, jobs=renamed(taken.jobs)) for taken in spec.input_from]
-    if queue := spec.queue:
-        follows = dict(zip(renamed(list(queue.follows)), queue.follows.values(), strict=True))
-        queue = replace(queue, one_must_fail=list(map(renamed, queue.one_must_fail)))
-        queue.only_after = renamed(queue.only_after)
-        spec = replace(spec, queue=replace(queue, follows=follows, submitter=renamed([queue.submitter])[0]))
-    return replace(spec, needs=renamed(spec.needs), input_from=input_from)

@@ -24,6 +24,7 @@ from towline.coordinator.state.records import (
     Meta,
     Pilot,
     Pin,
+    RemovedSideJob,
     Rest,
     Site,
     Submission,
@@ -77,6 +78,7 @@ class Tables:
         self.requests = Table("request", int)  # the revision at which each was carried out
         self.missed_jobs = Table("missed", list[JobId])  # by request: those that a signal did not reach
         self.removed = Table("removed", dict[JobId, Removed])  # see `removals.py`
+        self.removed_side_jobs = Table("side_job", RemovedSideJob)
         self.uploads = Table("upload", Upload)
         self.pins = Table("pin", Pin)
         self.pilots = Table("pilot", Pilot)

@@ -116,11 +116,15 @@ class UserEvents:
 
     def taken(self, job: Job, report: EventsTaken) -> None:
         self._context.apply(job, events.StepReported(report.step, report.ready_for))
-        for event in job.events:
-            if event.state == "tied" and (problem := report.problems.get(event.key)) is not None:
-                self._miss(job, event, problem) if problem else self._finish(job, event)
+        self.settle(job, report.problems)
         if job.outcome is None and len(job.signals) > report.former_signals:
             self._adopt_former_signals(job, report.former_signals)
+
+    def settle(self, job: Job, problems: dict[str, str]) -> None:
+        """`problems` is as in `EventsTaken`."""
+        for event in job.events:
+            if event.state == "tied" and (problem := problems.get(event.key)) is not None:
+                self._miss(job, event, problem) if problem else self._finish(job, event)
 
     def _adopt_former_signals(self, job: Job, had: int) -> None:
         """An earlier release listed a job's signals, and counted in each checkpoint how many its processes had had."""

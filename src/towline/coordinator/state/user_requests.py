@@ -11,16 +11,12 @@ from towline.coordinator.state.agents import Agents
 from towline.coordinator.state.committed_statuses import CommittedStatuses
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.dependencies import check_needs
-from towline.coordinator.state.legs import (
-    may_outlast_cancel,
-    refuse_removal_of_side_jobs,
-    refuse_stranded,
-    without_descendants,
-)
+from towline.coordinator.state.legs import may_outlast_cancel, specs_for_rerun, without_descendants
 from towline.coordinator.state.lifecycle import Lifecycle
 from towline.coordinator.state.machine import events
 from towline.coordinator.state.records import Job
 from towline.coordinator.state.removals import forget_old_removals, note_removal
+from towline.coordinator.state.removed_side_jobs import side_jobs_to_keep
 from towline.coordinator.state.replication import Replication
 from towline.coordinator.state.retention import Retention, submission_name
 from towline.coordinator.state.story import read_story
@@ -223,10 +219,9 @@ class UserRequests:
         if others := next((job for job in jobs if job.user != who.name), None):
             raise Refusal(f"only {others.user} can rerun job {others.id}, since the rerun would be yours", "denied")
         named, jobs = jobs, without_descendants(self.context, jobs)
-        refuse_stranded(self.context, named, jobs)
         changes = {"max_time_s": request.max_time_s, "memory_per_rank_bytes": request.memory_per_rank_bytes}
         changes = {name: value for name, value in changes.items() if value is not None}
-        specs = [replace(self.context.tables.specs[job.id], **changes) for job in jobs]
+        specs = [replace(spec, **changes) for spec in specs_for_rerun(self.context, named, jobs)]
         for spec in specs:  # a site that has left the deployment is passed over, unless the job has no other
             spec.sites = [site for site in spec.sites if site in self.context.deployment.sites] or spec.sites
         if least_bytes := request.memory_per_rank_bytes:
@@ -306,7 +301,8 @@ class UserRequests:
             self.lifecycle.dependencies.refuse_removal(job)
             if job.holds_slots:
                 raise Refusal(f"the ranks of job {job.id} are still being stopped; try again shortly", "busy")
-        refuse_removal_of_side_jobs(self.context, jobs)
+        for side in side_jobs_to_keep(self.context, jobs):
+            tables.removed_side_jobs.put(side.job.id, side)
         for job in jobs:
             self.context.apply(job, events.TerminationOver(BeingRemoved()))
             note_removal(tables, job)

@@ -39,6 +39,7 @@ from towline.protocol.looks import Looks
 from towline.protocol.orders import (
     AwaitHandlers,
     BetweenSteps,
+    CutStored,
     Exited,
     Launch,
     LeadOrder,
@@ -64,7 +65,7 @@ _CONNECTING_S, _CONNECTING_BEATS = 15.0, 4  # in the first 15 s, a stall counts 
 class Lead:
     def __init__(self, own: NodeIncarnation, store: StoreClient, report: Callable[[Report], None]) -> None:
         last_resort = LastResort(store, report)
-        report = last_resort.report
+        report = self._with_events(last_resort.report)
         self._launch, self._report = own.context.launch, report
         self._incarnation, self._spec = self._launch.incarnation, self._launch.spec
         self._timing = own.context.home.deployment.timing
@@ -120,6 +121,14 @@ class Lead:
 
     def _is_idle(self) -> bool:
         return self._is_in_script and self._launched.is_idle
+
+    def _with_events(self, send: Callable[[Report], None]) -> Callable[[Report], None]:
+        def report(news: Report) -> None:
+            if isinstance(news, CutStored | Exited | Terminated):
+                news.events = self._events.problems
+            send(news)
+
+        return report
 
     def order(self, order: LeadOrder) -> None:
         match order:

@@ -23,7 +23,7 @@ class UserEvents:
         self._delivery: asyncio.Task[bool] | None = None
         self._due: dict[str, UserEvent] = {}
         self._known: set[str] = set()
-        self._problems: dict[str, str] = {}  # as in `EventsTaken`
+        self.problems: dict[str, str] = {}  # as in `EventsTaken`
         self.branch_problem = ""  # why the files of a branch cannot be placed
         self._awaited: set[int] = set()
         self._ready_for: set[int] = set()
@@ -50,7 +50,7 @@ class UserEvents:
 
     def first_problem(self) -> str:
         """Of the last delivery. Empty if all its events have taken effect."""
-        return next(filter(None, self._problems.values()), "")
+        return next(filter(None, self.problems.values()), "")
 
     async def finish(self) -> None:
         """A delivery outlasts its caller, so that the output never finds files placed on only some nodes."""
@@ -69,7 +69,7 @@ class UserEvents:
         for event in (event for event in events if event.signal):
             reached = await self._gang.ask_all(gang.SignalRanks(key=event.key, number=event.signal), bool)
             problems[event.key] = "" if any(reached) else "its ranks had ended"
-        self._problems = problems
+        self.problems = problems
         self._tell()
         return True
 
@@ -110,6 +110,6 @@ class UserEvents:
     def _tell(self) -> None:
         if self._step is not None:
             report = EventsTaken(incarnation=self._gang.launch.incarnation, step=self._step)
-            report.problems, report.ready_for = self._problems, sorted(self._ready_for)
+            report.problems, report.ready_for = self.problems, sorted(self._ready_for)
             report.former_signals = self._gang.own.former_signals
             self._report(report)

@@ -6,6 +6,7 @@ from towline.coordinator.state.machine import events
 from towline.coordinator.state.machine.change import Change
 from towline.coordinator.state.records import MAX_HISTORY, Candidate, Checkpoint, DeliveryRecord, IncarnationRecord, Job
 from towline.coordinator.state.tied_events import tied_events
+from towline.protocol.delivery import owner_of
 from towline.protocol.jobs import CheckpointStatus
 from towline.protocol.transfers import Urgency
 from towline.store.api import MAX_CHUNK_BYTES
@@ -22,14 +23,24 @@ _WEIGHT_OF_CHANCE = 0.1
 
 def note_rerun(change: Change, event: events.Repeated) -> None:
     job, earlier = change.job, event.earlier
-    job.first_submission = earlier.origin if earlier else ""
-    job.rerun_of = [*(earlier.rerun_of if earlier else ()), event.id][-RERUNS_REMEMBERED:]
+    job.first_submission = earlier.origin if earlier and not event.is_called else ""
+    job.rerun_of = [*earlier.rerun_of, event.id, *earlier.reruns][-RERUNS_REMEMBERED:] if earlier else [event.id]
+    times = event.tries_submitted_at
+    times = earlier.tries_submitted_at | {earlier.id: earlier.submitted_at} | times if earlier else times
+    job.tries_submitted_at = {name: times[name] for name in job.rerun_of if name in times and change.spec.needs}
     job.events = event.puts
     if earlier and change.spec.deliveries:
-        job.delivery = DeliveryRecord(owner=earlier.delivery.owner, follows_unlisted=earlier.delivery.follows_unlisted)
+        owner, is_unlisted = earlier.delivery.owner, earlier.delivery.follows_unlisted
+        if event.is_called and not owner:  # an earlier release went by the origin, which this job does not share
+            owner, is_unlisted = owner_of(earlier.origin, change.spec.member), True
+        job.delivery = DeliveryRecord(owner=owner, follows_unlisted=is_unlisted)
     for put in tied_events(earlier) if earlier and not event.from_checkpoint else ():
         if put.files and all(each.key != put.key for each in event.puts):
             change.narrate("not put", f"it starts without {put.what}, which job {event.id} got as it ran")
+
+
+def note_later_try(change: Change, event: events.RerunMade) -> None:
+    change.job.reruns = [*change.job.reruns, event.id][1 - RERUNS_REMEMBERED :]
 
 
 def go_on_from(change: Change, event: events.Continued) -> None:

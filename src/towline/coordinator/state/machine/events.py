@@ -30,6 +30,14 @@ class Repeated(Event):
     earlier: Job | None  # None: it has been removed meanwhile
     puts: list[UserEvent]  # those that it gets too
     from_checkpoint: bool
+    tries_submitted_at: dict[JobId, float] = {}  # of its other tries
+    is_called: bool = False  # by the rerun of that job's submitter
+
+
+class RerunMade(Event):
+    """That job is a rerun of it."""
+
+    id: JobId
 
 
 class Continued(Event):

@@ -37,6 +37,7 @@ _WITH_EXIT = stages(Committing, Terminating) - LIVE
 _WITH_CUTS = OPEN - stages(Committing)
 
 _on(events.Repeated, stages(Queued), bookkeeping.note_rerun)
+_on(events.RerunMade, STAGES, bookkeeping.note_later_try)
 _on(events.Branched, stages(Queued), bookkeeping.branch_off)
 _on(events.CheckpointLent, STAGES, bookkeeping.note_loan)
 _on(events.Continued, stages(Queued), bookkeeping.go_on_from)

@@ -92,7 +92,7 @@ class Judge:
             return self.entry_for(match, kept, is_own=False)
         if (arrived := await self._pieces_if_arrived_before(match)) is not None:
             return self.entry_for(match, arrived, is_own=False)
-        return await self._take_over(path, status)
+        return await self._take_over_repeated(path, status) or await self._take_over(path, status)
 
     async def _pieces_if_arrived_before(self, match: Match) -> bytes | None:
         """For a file that the job got from another and left alone. It must not arrive again, after a later version."""
@@ -231,6 +231,17 @@ class Judge:
         assert given
         is_same = mark_of(given.file.size_bytes, given.file.extents) == match.mark
         return is_same or await self._counted.copy(given.file) == pieces
+
+    async def _take_over_repeated(self, path: bytes, status: os.stat_result) -> Found | None:
+        """A chain that is run again may replace what any of its jobs has delivered before."""
+        spans, user = self._order.replaces, self._order.target.user
+        entries = await in_thread(self._neighbours.entries_from, path, spans[0][0], user) if spans else {}
+        for job, entry in entries.items():
+            is_replaced = entry.is_own and any(first <= job <= last for first, last in spans)
+            if is_replaced and (held := await in_thread(self._destination.holds, path, entry.pieces)):
+                await in_thread(self._neighbours.take_over, path, entry.pieces, (status.st_size, status.st_mtime_ns))
+                return Found(entry.pieces, held, is_sealed=True)
+        return None
 
     async def _take_over_removed(self, path: bytes, status: os.stat_result) -> Found:
         """A job may make anew a file that one earlier job of its chain has delivered, and another has removed."""
