@@ -42,6 +42,6 @@ scans, and not the far more numerous look-ups. Names, aliases and `last` use a c
 ## What is left
 
 - An array of 1,000 with 4 KB of environment holds the leader for 0.12 s, and its commit takes 0.2 to 1.1 s, since each spec is stored whole.
-- After a store is wiped, it reads every root's manifest from other sites before its audit, and the repair of archived jobs waits for that ([that of the others no longer does](bugs/repair-waits-for-the-whole-audit.md)). With 83,000 roots the audit had not ended after 90 s on a loaded machine, so repair at that size was never seen.
+- After a store is wiped, it reads every root's manifest from other sites before its audit, though [repairs no longer wait for that](bugs/archive-repair-waits-for-the-audit.md). With 83,000 roots the audit had not ended after 90 s on a loaded machine, so repair at that size was never seen.
   While many roots lack a copy, each collection at a third site lists them all.
 - A collection still visits each distinct input of the queued jobs, and `submission` rows stay decoded. Both are cheap with arrays, and were not measured with single jobs.

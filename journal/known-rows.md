@@ -75,7 +75,7 @@ These tables give each row's outcome. A link leads to the bug's own file. An ope
 | B21 | `wait` and `fetch` exit 0 for a job that missed a late input. | Fixed: [late-forcing-file-reads-as-absent](bugs/late-forcing-file-reads-as-absent.md). |
 | B22 | A checkpoint counts with a damaged chunk at its second site. | For new chunks, fixed: [copy-counts-before-it-is-read-back](bugs/copy-counts-before-it-is-read-back.md). Rot in a reused chunk is a [stated limit](../docs/storage.md#what-is-checked). |
 | B23 | A rerun, or a job that a script submits, is acknowledged without counting its dataset's copies again. | It shows: a rerun was acknowledged with one copy, and completed. With none it was acknowledged, and failed with the file's name. It is a [stated limit](../docs/promises.md#datasets) for a rerun, and a broken promise for a job that a script submits. |
-| B24 | After a store is wiped, archived jobs' data has one copy until a whole audit ends, which with 83,000 roots was never seen. | Not tried. |
+| B24 | After a store is wiped, archived jobs' data has one copy until a whole audit ends, which with 83,000 roots was never seen. | [Fixed](bugs/archive-repair-waits-for-the-audit.md). |
 | B25 | A cut that a node took by itself is forgotten when two servers restart. | Fixed: [self-saved-cut-is-forgotten-at-a-restart](bugs/self-saved-cut-is-forgotten-at-a-restart.md). |
 | B26 | Revoking a `local` site's agent loses unsaved work, and `down` names the wrong cause. | No loss: the nodes saved the job by themselves. At the release `down` waited 100 s and gave a false warning, which has no test and was not tried again. |
 | B27 | A drain loses work while the other site's store is full. | Fixed: [drain-discards-work-while-a-store-is-full](bugs/drain-discards-work-while-a-store-is-full.md). |

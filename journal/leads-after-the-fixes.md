@@ -23,10 +23,6 @@ Models that tested or fixed the system noted these, mostly by reading. None has 
 
 ## Stores and operations
 
-[A patch](five-fixes-of-the-stores.patch) mends `nodes-cannot-save-past-read-only-store`, `stored-inputs-get-no-room-made`,
-`new-cut-takes-room-made-for-submission`, `failing-store-passes-for-full`, and the slow repair of archived jobs after a wipe. Its own tests and those cases pass,
-but it has had neither mypy nor the full suite, so it is not applied. Apply it with `git am -3`, and delete it.
-
 - Many old files whose reads hang, as on tape, may each make a server hung for a lease.
 - If one of a site's servers lacks a dataset's mount, the other is not asked.
 - With no agent heard for `10 × patience_s`, all sites may count as unverifiable, and repairs stop.

@@ -1,17 +1,11 @@
-# A store whose disk gives errors can pass for a full one, and a job's older checkpoint is then deleted
+# A store whose disk gave errors could pass for a full one, and a job's older checkpoint was then deleted
 
-**Open.** `tests/known_issues/cases/failing-store-passes-for-full/` shows it, in the simulation only.
+Found by the simulation, with seed 10263 and four events: "the store at b is too full for its copy, which needs 0 MB", with 1 TB free.
 
-Kind: broken promise. The newest checkpoint is kept.
-Rank: 3
-Area: stores
-Promise: "A disk fails its reads: the data is out of reach, and nothing is deleted."
-Trigger: Copies rot at one of two sites, and while they are being repaired the other's store gives `EIO`, also for its index.
-Expected: The repair waits.
-Got: "the store at b is too full for its copy, which needs 0 MB", with 1 TB free. The older checkpoint was given up.
-Cause: By reading: a store that cannot write reports `free_bytes = 0` (`store/server/requests.py`), so a repair is allowed nothing and gets `too_large`. The site then stays in the copy's `too_large_for`, and `awaits_room_at` does not ask whether room is still short.
-Repeats: Seed 10263 with four events. Twelve scenes written for it did not meet it.
-Control: The same seed without its read errors passes, but takes another course.
-Avoid: Mend a store that `towline sites` shows with read errors before you act on advice about its room.
-Made by: Not tried at the release.
-Found by: the simulation
+**Cause.** A store that cannot write reports no free bytes. A repair was therefore allowed none, was refused as too large, and had room made for it.
+
+**Fix.** A failing store's room counts as unknown, so a repair there has no limit and meets the real error. No room is made for a copy at such a store.
+That second rule was tried alone first, and the seed still failed, probably because the refusal outlasted the store's errors.
+Treating the site like one that has not been probed also passed the seed, but left the repair queued there, so it could not turn to a third site.
+
+**Test.** `test_no_room_is_made_at_a_store_that_reports_none_only_because_it_fails` in `tests/coordinator/test_stuck_copies.py`.

@@ -1,10 +1,13 @@
-# A restarted coordinator answers nothing if the other site's store has a full disk and has missed commits
+# A restarted coordinator answered nothing if the other site's store had a full disk and had missed commits
 
-**Open.** `tests/known_issues/cases/full-witness-stops-service-after-restart/` shows it.
+Found by a model testing the system. With 10,000 queued jobs, the `remove` that would have made room was never acknowledged.
 
-Kind: hang
-Rank: 2
-Area: Stores
-Avoid: Free some room on that disk.
-Made by: no fix
-Found by: a model testing the system
+**Cause.** A mirror that had missed two commits was written afresh, which takes several times the records' size. Its ballast is a quarter of that size.
+The hourly rewrite of a mirror takes the same path.
+
+**Fix.** A server refuses a refill for which it has no room before it writes any of it, and spends no ballast on one. The coordinator then reads the mirror, and sends what differs
+in one update, which applies only if the mirror has not changed since. A ballast large enough for a refill was rejected: it would take five times the records at every mirror.
+
+**Cost.** Such a mirror is read once. Differences that are larger than the ballast still need room on that disk, as any commit does.
+
+**Tests.** The last two in `tests/coordinator/test_mirrors.py`. The simulation's full disks take this path too.

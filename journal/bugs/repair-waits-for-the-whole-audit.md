@@ -8,6 +8,6 @@ verdict, since it checks each chunk and copies only what is missing. Nothing is 
 
 A first, short audit of the live roots was weighed, and not built. A server must not sweep on a part of the list, so it would have needed a second kind of collection.
 
-The cost: if the disk was only a little older, roots that are whole are hashed again, until the audit ends. Archived jobs' data still waits for the audit.
+The cost: if the disk was only a little older, roots that are whole are hashed again, until the audit ends. Archived jobs' data [comes after these](archive-repair-waits-for-the-audit.md).
 
 `tests/coordinator/test_repair_order.py` holds every audit up, and wipes both sites in turn. On real daemons with 125,000 ended jobs and 57 running, the live jobs' repair was over within 12 s of the wipe, while the audit went on.

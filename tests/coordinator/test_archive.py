@@ -5,6 +5,7 @@ import os
 import pytest
 from msgspec.structs import replace
 
+from tests.simulation import stores
 from tests.simulation.breach import Breach
 from tests.simulation.users import Wish
 from tests.simulation.world import TINY_SIZES
@@ -206,3 +207,21 @@ def test_the_page_file_reuses_its_room_and_notices_damage(tmp_path):
 def test_pages_stay_in_memory_if_the_disk_takes_none(tmp_path):
     (pages := PageFile(tmp_path / "missing"))["page"] = b"rows"
     assert pages["page"] == b"rows"
+
+
+def test_archived_outputs_outlive_the_loss_of_both_their_sites_in_turn_while_no_audit_ends(monkeypatch):
+    past = Past(sites="ab", compute="b")
+    outputs = [output for job in past.jobs if (output := past.record(job).output)]
+    past.archive()
+    answer_at_once = stores.WatchedRequests._answer
+
+    async def answer(service, peer, request, chunks):
+        while isinstance(request, stores.MarkRoots):
+            await stores.pause(service._server.host, 1.0)
+        return await answer_at_once(service, peer, request, chunks)
+
+    monkeypatch.setattr(stores.WatchedRequests, "_answer", answer)
+    for site in "ba":
+        past.stores.damage(site, 1.0)
+        past.wait(4 * past.deployment.timing.lease_s)
+        assert outputs and all(past.stores.is_whole(root, site) for root in outputs)

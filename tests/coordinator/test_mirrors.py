@@ -6,6 +6,7 @@ import itertools
 import random
 import shutil
 import sqlite3
+from types import SimpleNamespace
 
 import pytest
 
@@ -18,8 +19,11 @@ from towline.coordinator.control.sqlite import SqliteStore
 from towline.coordinator.state.records import Meta
 from towline.coordinator.state.tables import META_KEY, encode
 from towline.net.credentials import issue_all
-from towline.protocol.mirror import MirrorPage, ReadMirror
+from towline.protocol.mirror import MirrorMark, MirrorPage, ReadMirror, RefillMirror, UpdateMirror
+from towline.store.api import StoreError
 from towline.store.fleet import Fleet
+from towline.store.remote import Server
+from towline.store.server import mirror as mirror_file
 
 
 @pytest.fixture
@@ -347,3 +351,36 @@ async def test_damage_that_waits_in_a_mirror_is_mended_while_the_term_runs(store
     async with asyncio.timeout(60):
         while (await server.call(ReadMirror(after=""), MirrorPage)).records["job"] != b"true hash":
             await asyncio.sleep(0.05)
+
+
+async def test_witnesses_with_no_room_for_a_refill_catch_up_all_the_same(stores, monkeypatch):
+    async def call(server, request, *rest, plain=Server.call):
+        if isinstance(request, RefillMirror):
+            raise StoreError("database or disk is full", "full")
+        return await plain(server, request, *rest)
+
+    term = await first_term(store := with_empty_disk(stores, "first"))
+    await term.commit(changes(1, kept=b"old", changed=b"old", deleted=b"old"))
+    await term.replicated()
+    await term.resign()
+    await term._write(changes(2, changed=b"new", deleted=None))
+    await term._write({"added": b"new"})
+    monkeypatch.setattr(Server, "call", call)
+    async with asyncio.timeout(30):
+        await (term := await store.campaign()).replicated()
+    await term.resign()
+    records = await (await with_empty_disk(stores, "second").campaign()).load()
+    assert records == changes(2, kept=b"old", changed=b"new", added=b"new")
+
+
+async def test_a_nearly_full_server_begins_no_refill_and_takes_differences_only_from_what_it_holds(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(mirror_file, "free_bytes", lambda _: 2000)
+    file = mirror_file.MirrorFile(SimpleNamespace(path=tmp_path / "index", query=lambda _: []))
+    mark, records = MirrorMark(term=2, revision=1), {"job": bytes(1000)}
+    with pytest.raises(StoreError, match="no room"):
+        await file.answer(RefillMirror(mark=mark, index=0, last=True, records=records, total_bytes=1003))
+    assert not await file.answer(UpdateMirror(mark=mark, base=0, changes=records, only_at=MirrorMark(term=1)))
+    assert await file.answer(UpdateMirror(mark=mark, base=0, changes=records, only_at=MirrorMark()))
+    await file.close()

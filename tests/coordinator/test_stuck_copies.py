@@ -57,6 +57,16 @@ def test_room_is_made_for_a_refused_copy_only_if_it_can_fit_and_no_other_site_ta
     assert rig.replication.awaits_room_at("b") == is_of_use
 
 
+def test_no_room_is_made_at_a_store_that_reports_none_only_because_it_fails():
+    rig = Rig()
+    rig.replication.storage["b"].usage = Usage(stored_bytes=1000, servers_up=1, full=True, failing=True)
+    rig.replication.copied(rig.copying.flying["b"], StoreError("the store at b is too full", "too_large"))
+    assert not rig.replication.awaits_room_at("b", from_checkpoints=True)
+    rig.context.instruct = (orders := []).append
+    rig.replication.begin("other", ["a"], (), lambda: None, is_repair=True)
+    assert [order.most_bytes for order in orders if order.site == "b"] == [None]
+
+
 def test_blips_in_a_long_copy_do_not_add_up():
     rig = Rig()
     for _ in range(20):

@@ -2,10 +2,13 @@
 
 import pytest
 
+from tests.simulation import stores
 from tests.simulation.world import TIMING
 from tests.support.scene import Scene
 from towline.coordinator.state.rollback import RollbackRecovery
 from towline.protocol import api
+from towline.protocol.store import OpenPacks, Pull, Put
+from towline.store.api import StoreError
 
 AWAY = {"coordinator": ["coordinator_crash"], "agent": ["agent_crash"], "link": ["site_cut_off"]}
 AWAY["both"] = AWAY["coordinator"] + AWAY["agent"]
@@ -104,6 +107,20 @@ def test_the_nodes_save_their_job_at_another_site_if_their_own_store_is_unfit(fa
     preempt_without_coordinator(scene)
     scene.faults.strike(fault, "b", 140)
     scene.faults.strike("agent_crash", "b", 140)
+    assert steps_lost(scene, job) == 0 and "saved itself" in scene.story(job)
+
+
+def test_they_do_so_too_if_their_store_answers_and_has_room_but_takes_no_write(monkeypatch):
+    scene, job = running_job("abc")
+    answer_well = stores.WatchedRequests._answer
+
+    async def answer(service, peer, request, chunks):
+        if service._site == "b" and isinstance(request, Put | OpenPacks | Pull):
+            raise StoreError("Read-only file system")
+        return await answer_well(service, peer, request, chunks)
+
+    monkeypatch.setattr(stores.WatchedRequests, "_answer", answer)
+    preempt_without_coordinator(scene)
     assert steps_lost(scene, job) == 0 and "saved itself" in scene.story(job)
 
 

@@ -28,7 +28,7 @@ from towline.net import lifeline
 from towline.pilot.fabric import addresses
 from towline.protocol.store import BULK_BYTES
 from towline.store import carrying, fleet, pack, wire, writer
-from towline.store.server import daemon, index, requests
+from towline.store.server import daemon, index, mirror, requests
 
 _kernels: list[Kernel] = []  # the one that runs
 
@@ -81,6 +81,7 @@ _STAND_INS: list[tuple[object, object]] = [
     (requests.Requests, stores.WatchedRequests),
     (index.connect, disks.connect),
     (ballast.Ballast, lambda _: SimpleNamespace(commit=lambda db, transaction, **_: transaction())),
+    (mirror.free_bytes, lambda disk: disk.free_bytes()),
     (sqlite.read_whole, disks.read_whole),
     (sqlite.move_aside, disks.move_aside),
     (pack.is_shared, lambda _: True),

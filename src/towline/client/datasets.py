@@ -1,11 +1,14 @@
 """Fixes the version of a dataset that a job gets, with enough checked copies. `protocol/datasets.py` has the steps."""
 
 import asyncio
+import functools
 import os
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 
+from towline.client.sending import Weight, write_at_any_site
+from towline.client.session import Session
 from towline.host.tasks import for_each, together
 from towline.protocol.api import UploadPlan
 from towline.protocol.base import Digest, Refusal
@@ -157,33 +160,38 @@ def _join(dataset: Dataset, lists: dict[tuple[str, ...], list[Listed]], tops: di
     dataset.content_id = content_id(dataset.names)
 
 
-async def store_files(
-    store: StoreClient, dataset: Dataset, plan: UploadPlan, progress: Progress | None
-) -> list[Digest]:
+async def store_files(session: Session, dataset: Dataset, plan: UploadPlan, progress: Progress | None) -> list[Digest]:
     """Has the sites store the large files' indexes, and the files that too few have. Returns all those chunks."""
     due = defaultdict[str, list[tuple[Listed, bool]]](list)
     for each, sites in zip(dataset.names, dataset.holders, strict=True):
         if (is_short := bool(each.size_bytes) and len(sites) < dataset.copies) or each.size_bytes > PIECE_BYTES:
             due[next((site for site in plan.sites if site in sites), sites[0])].append((each, is_short))
     short = [file for file, _ in dataset.short_files]
-    done_bytes, total_bytes = 0, sum(file.size_bytes for file in short)
+    done_bytes, total_bytes = dict[str, int](), sum(file.size_bytes for file in short)
     pieces: dict[Digest, list[Digest]] = {file.content.hex(): [] for files in due.values() for file, _ in files}
 
-    async def store_at(site: str) -> None:
-        nonlocal done_bytes
-        hold, copy_to = Hold.of_upload(plan.hold), list(dict.fromkeys([site, *plan.sites]))
-        for files in _batches(due[site]):
-            request = StoreDatasetFiles(name=dataset.name, files=files, hold=hold, copy_to=copy_to)
-            await dataset.surveys[site].call(request)
-            done_bytes += sum(size_bytes for _, _, size_bytes, is_short in files if is_short)
+    async def send(holder: str, site: str, copy_to: list[str]) -> None:
+        hold, done_bytes[holder] = Hold.of_upload(plan.hold), 0
+        for files in _batches(due[holder]):
+            request = StoreDatasetFiles(name=dataset.name, files=files, hold=hold, copy_to=copy_to, site=site)
+            await dataset.surveys[holder].call(request)
+            done_bytes[holder] += sum(size_bytes for _, _, size_bytes, is_short in files if is_short)
             if progress and total_bytes:
-                progress(done_bytes, total_bytes)
+                progress(sum(done_bytes.values()), total_bytes)
+
+    async def weigh() -> Weight:
+        small = {file.content.hex(): file.size_bytes for file in short if file.size_bytes <= PIECE_BYTES}
+        return Weight(sum({file.content: file.size_bytes for file in short}.values()), small)
+
+    async def store_from(holder: str) -> str:
+        sites = list(dict.fromkeys([holder, *plan.sites]))
+        return (await write_at_any_site(session, plan, sites, functools.partial(send, holder), weigh))[0]
 
     async def read_index(index: Digest) -> None:
-        pieces[index] = unpack_digests(bytes(await store.reader(list(due)).get(index)))
+        pieces[index] = unpack_digests(bytes(await session.store.reader(written_at).get(index)))
 
     try:
-        await together(map(store_at, due))
+        written_at = list(dict.fromkeys(await together(map(store_from, due))))
         await for_each({f.content.hex() for f in short if f.size_bytes > PIECE_BYTES}, read_index, _INDEXES_AT_ONCE)
     except StoreError as error:
         remedy = f". {dataset.shortfall}: copy those to a second site" if short and error.code == "full" else ""

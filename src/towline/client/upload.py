@@ -164,7 +164,7 @@ class Submission:
             self._tell(f"the dataset {dataset.name} is taken as the other sites have it, without {site}: {why}")
         if shortfall := dataset.shortfall:
             self._tell(f"{shortfall}, so the stores will keep a copy")
-        chunks = await store_files(self._session.store, dataset, plan, progress)
+        chunks = await store_files(self._session, dataset, plan, progress)
         return await asyncio.to_thread(encode_listing, dataset.names), chunks
 
     async def withdraw(self) -> None:

@@ -37,9 +37,9 @@ STDOUT_MODE = 0o620  # of a rank's pipe. Processes tell it from others by that: 
 class CannotCut(Exception):
     """This cut cannot be taken. `lasting`: nor can a later one; the text then gives the cause and the remedy."""
 
-    def __init__(self, reason: str, *, lasting: bool = False, no_room: bool = False) -> None:
+    def __init__(self, reason: str, *, lasting: bool = False, no_room: bool = False, by_store: bool = False) -> None:
         super().__init__(reason)
-        self.lasting, self.no_room = lasting, no_room
+        self.lasting, self.no_room, self.by_store = lasting, no_room, by_store or no_room
 
 
 class WillStay(CannotCut):

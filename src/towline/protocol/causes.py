@@ -56,6 +56,7 @@ class CutProblem(Cause, frozen=True):
     no_room: bool = False  # a store was too full for it
     tried_bytes: int = 0  # the new data that the nodes had handed to the stores, taken or not. 0: not known
     node: Node | None = None  # the one that refused a step of the cut. None: no single node did
+    by_store: bool = False  # a store failed it, for want of room or otherwise
 
 
 class NodeSilent(Cause, frozen=True):

@@ -25,6 +25,7 @@ from towline.protocol.transfers import Urgency
 PASSING = "passing"  # the codes with which a node refuses a step of a cut
 LASTING = "lasting"
 NO_ROOM = "no_room"
+STORE_FAILED = "store_failed"
 PURPOSE = "lead"
 PREFETCH_PURPOSE = "heir"  # the one purpose for which a proxy outside the incarnation is called
 

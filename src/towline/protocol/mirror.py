@@ -28,6 +28,7 @@ class UpdateMirror(Message):
     mark: MirrorMark
     base: int
     changes: dict[str, bytes | None]
+    only_at: MirrorMark | None = None  # the changes were worked out from what the mirror held at this mark
 
 
 class RefillMirror(Message):
@@ -37,6 +38,7 @@ class RefillMirror(Message):
     index: int
     last: bool
     records: dict[str, bytes]
+    total_bytes: int = 0  # of all pages. If it is given, the refill is refused as `full` unless there is room to spare
 
 
 MirrorRequest = ReadMirror | UpdateMirror | RefillMirror

@@ -66,6 +66,8 @@ class Keep(Record):
     # More such roots, none of which is listed twice or in `lasting`. They are packed in short lists, most of which are
     # the same from one collection to the next.
     archived: list[bytes] = []
+    # Roots that have yet to count, and were written only at other sites, whose storage has been away for long.
+    stranded: list[Digest] = []
 
 
 class Collected(Record):
@@ -342,6 +344,7 @@ class MarkRoots(Message):
     lasting: RootsChange
     roots: list[Stored]  # all the others
     helper: int | None = None  # a server of the site that has done so already
+    stranded: list[Digest] = []  # as in `Keep`
 
 
 class Marked(Record):
@@ -386,6 +389,7 @@ class StoreDatasetFiles(Message):
     files: list[tuple[bytes, bytes, int, bool]]  # each one's path, raw digest and size, and whether to store it too
     hold: Hold
     copy_to: Sites
+    site: str = ""  # where they are to be written instead
 
 
 class LeaveReport(Message):

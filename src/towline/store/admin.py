@@ -241,9 +241,8 @@ class StoreAdmin:
         def request(server: Server) -> MarkRoots:
             change = change_from(base if (base := tickets[server].split("/")[1]) in bases else "")
             helper = next((each.index for each in marks), None)
-            return MarkRoots(
-                leader=self._leader(), ticket=tickets[server], lasting=change, roots=passing, helper=helper
-            )
+            marking = MarkRoots(leader=self._leader(), ticket=tickets[server], lasting=change, roots=passing)
+            return replace(marking, helper=helper, stranded=kept.stranded)
 
         first, *others = sorted(tickets, key=lambda server: (self._fleet.is_slow_or_hung(server), server.index))
         try:

@@ -6,6 +6,7 @@ from typing import NamedTuple
 from towline.coordinator.control.api import Changes, Deposed
 from towline.coordinator.control.checksum import Damaged
 from towline.coordinator.control.lineage import LINEAGE_KEY, CheckedRecords, Lineage, check_in_slices, read_lineage
+from towline.coordinator.control.slices import in_slices
 from towline.protocol.mirror import MIRROR_PAGE_BYTES, MirrorMark, MirrorPage, ReadMirror, RefillMirror, UpdateMirror
 from towline.store.api import StoreError
 from towline.store.remote import Server
@@ -33,16 +34,20 @@ async def ask_claim(server: Server) -> Claim:
 
 
 async def read_all(server: Server, lineage: Lineage) -> CheckedRecords:
+    return await check_in_slices(await _read_unchecked(server, lineage.mark))
+
+
+async def _read_unchecked(server: Server, mark: MirrorMark) -> dict[str, bytes]:
     records: dict[str, bytes] = {}
     while True:
         try:
             page: MirrorPage = await server.call(ReadMirror(after=next(reversed(records), "")), MirrorPage)
         except StoreError as error:
             raise Deposed(f"could not catch up from {server}: {error}") from None
-        if page.mark != lineage.mark:
+        if page.mark != mark:
             raise Deposed(f"the mirror on {server} changed while it was read")
         if not page.records:
-            return await check_in_slices(records)
+            return records
         if not records.keys().isdisjoint(page.records):
             raise Damaged("its keys are out of order")
         records.update(page.records)
@@ -94,14 +99,45 @@ class Mirror:
 
     async def refill(self, records: Mapping[str, bytes], mark: MirrorMark) -> None:
         """Call `restart` with the mark's revision at the moment that the records are read."""
-        pages = list(_pages(records))
         try:
-            for index, page in enumerate(pages):
-                await self.server.call(RefillMirror(mark=mark, index=index, last=index == len(pages) - 1, records=page))
-        except StoreError:
+            try:
+                await self._write_afresh(records, mark, total_bytes=_size_bytes(records))
+            except StoreError as error:
+                if error.code != "full":
+                    raise
+                await self._write_with_little_room(records, mark)
+        except (StoreError, Deposed):
             self.restart(None)
             raise
         self.revision = mark.revision
+
+    async def _write_afresh(self, records: Mapping[str, bytes], mark: MirrorMark, total_bytes: int = 0) -> None:
+        pages = list(_pages(records))
+        for index, page in enumerate(pages):
+            request = RefillMirror(mark=mark, index=index, last=index == len(pages) - 1, records=page)
+            request.total_bytes = total_bytes
+            await self.server.call(request)
+
+    async def _write_with_little_room(self, records: Mapping[str, bytes], mark: MirrorMark) -> None:
+        """Sends only what differs. The `remove` that would make room there may be waiting for this very mirror."""
+        held_at: MirrorMark = (await self.server.call(ReadMirror(), MirrorPage)).mark
+        try:
+            changes = await _differences(await _read_unchecked(self.server, held_at), records)
+        except Damaged:
+            changes = None
+        if changes is None or _size_bytes(changes) > MAX_BACKLOG_BYTES:
+            return await self._write_afresh(records, mark)
+        update = UpdateMirror(mark=mark, base=held_at.revision, changes=changes, only_at=held_at)
+        if not await self.server.call(update, bool):
+            raise StoreError("it changed while it was read")
+
+
+async def _differences(held: dict[str, bytes], records: Mapping[str, bytes]) -> dict[str, bytes | None]:
+    """The changes that turn `held`, which is used up, into `records`."""
+    changes: dict[str, bytes | None] = {}
+    async for some in in_slices(records):
+        changes.update((key, value) for key, value in some.items() if held.pop(key, None) != value)
+    return changes | dict.fromkeys(held)
 
 
 def _size_bytes(changes: Changes) -> int:

@@ -275,6 +275,8 @@ class Replication:
     def _most_bytes(self, copying: Copying, site: str) -> int | None:
         """The room that the site could make for a root of which it has no unique part. None: it is to try anyway."""
         storage = self.storage[site]
+        if storage.usage.failing:  # its room is not known, and the try will say what is wrong
+            return None
         if copying.is_repair:
             room_bytes = self._repair_bytes(copying, site)
             return storage.repair_room.lend(copying, room_bytes, in_full=site in copying.queued_at)
@@ -323,7 +325,7 @@ class Replication:
                 return self._repair_bytes(copying, site, storage.freeable_bytes) or 0
             return storage.usage.stored_bytes + storage.usage.free_bytes
 
-        return any(
+        return not storage.usage.failing and any(  # a failing store reports no room, however much it has
             site in each.too_large_for
             and site not in each.flying
             and not each.durable

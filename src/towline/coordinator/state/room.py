@@ -100,7 +100,7 @@ class Room:
         return True
 
     def _spare_bytes(self, site: str, job: JobId, is_urgent: bool) -> float:
-        """Room that comes free is owed to the cuts that have been refused: the urgent ones, and then in turn."""
+        """Room that comes free is owed to what has been refused: urgent cuts, uploads, and then other cuts in turn."""
         storage = self._replication.storage[site]
         if not storage.usage.servers_up or not storage.reachable or storage.usage.failing:
             return math.inf  # the write finds another site, or says what is wrong
@@ -109,6 +109,7 @@ class Room:
         # A job that can never fit must not keep out the jobs that can.
         most_bytes = storage.usage.free_bytes if self._sites[site].is_exhausted else math.inf
         owed_bytes = sum(need for each in ahead if (need := each.needs.get(site, 0)) <= most_bytes)
+        owed_bytes += 0 if is_urgent else self._retention.upload_room.owed_bytes(site)
         return storage.usage.free_bytes - sum(self._sites[site].reserved.values()) - owed_bytes
 
     def _may_try(self, job: Job, short: list[str], is_urgent: bool) -> bool:
@@ -117,6 +118,8 @@ class Room:
         rivals = {cut for site in short for cut in self._sites[site].reserved if cut[0] != job.id}
         if is_urgent:  # an urgent cut cannot wait for room to be made, so it waits only for other urgent cuts
             return not any(self._is_parked_for(cut) for cut in rivals)
+        if any(map(self._retention.upload_room.owed_bytes, short)):
+            return False
         long_ago_s = context.now_s - context.timing.patience_s
         (_, epoch, number), tried_at_s = self._tried.get(job.id, (("", 0, 0), -math.inf))
         has_just_failed = epoch == job.epoch and incarnation.stored_cut < number and tried_at_s > long_ago_s

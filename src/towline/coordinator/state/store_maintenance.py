@@ -2,6 +2,7 @@
 
 import itertools
 import math
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from towline.coordinator.state.context import Context
@@ -47,6 +48,7 @@ class _Chores:
     doubt_since_s: float | None = None
     incomplete: dict[Digest, None] = field(default_factory=dict)  # roots of archived jobs, yet to be struck off
     suspects: set[Digest] = field(default_factory=set)  # roots that a replaced disk may have held, until its audit
+    archived_suspects: dict[Digest, None] = field(default_factory=dict)  # likewise, until their repairs begin
     told: StorageChanged | None = None
 
 
@@ -149,12 +151,14 @@ class StoreMaintenance:
         return bool(replaced)
 
     def _repair_before_audit(self, site: str) -> None:
-        """The audit must read the manifests of the whole archive again, and other jobs' data cannot wait so long.
+        """The audit must read the manifests of the whole archive again, and data with one copy cannot wait so long.
 
         It need not, since a repair finds out by itself what is missing.
         """
         replication, chores = self._replication, self._chores[site]
         chores.suspects = {root for root in self._needed_roots() if site in replication.holders(root)}
+        groups = [group for group in self._archived.groups() if site in group.sites]
+        chores.archived_suspects = dict.fromkeys(root for group in groups for root in group.roots())
         replication.storage[site].lost_copies |= bool(chores.suspects)
         self._survey_at_s = self._context.now_s
 
@@ -197,6 +201,7 @@ class StoreMaintenance:
         elif chores.auditing and storage.replaced_at_s is not None and storage.replaced_at_s <= began_s:
             storage.replaced_at_s = None
             chores.suspects.clear()
+            chores.archived_suspects.clear()
             del storage.notices["disk"]
         is_current = result.partial and began_s >= storage.server_left_s
         storage.whole_in_reach = set(result.whole if is_current else ())
@@ -368,7 +373,7 @@ class StoreMaintenance:
                 short.update(root for root in replication.storage[site].doubtful if not replication.is_lost(root))
         for storage in replication.storage.values():
             storage.notices.pop("repair", None)
-        if not short and not groups and not self._repairs:
+        if not (short or groups or self._repairs or any(each.archived_suspects for each in self._chores.values())):
             return
         needed, copies = self._needed_roots(), context.tables.copies
         for root in [root for root in self._repairs if root not in needed and root not in self._archived]:
@@ -387,9 +392,16 @@ class StoreMaintenance:
         # A stuck repair stays, and tries again by itself, but must not keep other repairs waiting.
         stuck = sum(copying.trouble is not None for copying in self._repairs.values())
         room = min(MAX_REPAIRS + stuck, 32 * MAX_REPAIRS) - len(self._repairs)
-        in_turn = itertools.chain(urgent, *(group.roots() for group in groups))
+        in_turn = itertools.chain(urgent, *(group.roots() for group in groups), self._take_archived_suspects())
         for root in itertools.islice((root for root in in_turn if root not in self._repairs), max(0, room)):
             self._begin_repair(root, Urgency.REPAIR)
+
+    def _take_archived_suspects(self) -> Iterator[Digest]:
+        for chores in self._chores.values():
+            while chores.archived_suspects:
+                root, _ = chores.archived_suspects.popitem()
+                if root in self._archived and not self._replication.is_lost(root):
+                    yield root
 
     def _needed_roots(self) -> dict[Digest, None]:
         """Those of the jobs that are not archived, the most urgent first."""

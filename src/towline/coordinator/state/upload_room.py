@@ -44,9 +44,16 @@ class UploadRoom:
             (self._shortage_bytes(site, size) for size in self._lacking_at(site) if size <= most_bytes), default=0
         )
 
+    def owed_bytes(self, site: str) -> int:
+        """The room that cuts must leave to uploads."""
+        margin_bytes = self._storage[site].usage.servers_up * MAX_CHUNK_BYTES
+        return sum(size + margin_bytes for size in self._lacking_at(site))
+
     def note_exhausted(self, site: str) -> None:
+        """An upload that fits is still owed its room."""
         for wait in self._waits.values():
-            wait.lacking_bytes.pop(site, None)
+            if site in wait.lacking_bytes and self._shortage_bytes(site, wait.lacking_bytes[site]):
+                del wait.lacking_bytes[site]
 
     def _lacking_at(self, site: str) -> list[int]:
         """A client that has not asked for a lease has gone."""

@@ -293,7 +293,9 @@ class Cutter:
 
     def problem(self, error: CannotCut) -> CutProblem:
         """For the cut that has just failed."""
-        return CutProblem(str(error), error.lasting, error.no_room, self._refused_bytes, self._refused_by)
+        return CutProblem(
+            str(error), error.lasting, error.no_room, self._refused_bytes, self._refused_by, error.by_store
+        )
 
     @contextlib.asynccontextmanager
     async def _ended_on_refusal(self) -> AsyncIterator[None]:
@@ -307,4 +309,6 @@ class Cutter:
                 raise
             code = None if isinstance(error, TimeoutError) else error.code
             reason = str(error) or "the nodes did not come to rest in time"
-            raise CannotCut(reason, lasting=code == gang.LASTING, no_room=code in (gang.NO_ROOM, "full")) from None
+            no_room = code in (gang.NO_ROOM, "full")
+            by_store = code == gang.STORE_FAILED or isinstance(error, StoreError)
+            raise CannotCut(reason, lasting=code == gang.LASTING, no_room=no_room, by_store=by_store) from None

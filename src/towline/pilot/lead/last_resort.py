@@ -3,7 +3,7 @@
 The lead then takes the next cut *unasked*, and leaves the ranks parked. It counts under the same rules as any other,
 once the coordinator has heard of it. As the agent may be the one that is away, the report is also left with a store.
 
-The cut goes to the nearest site that answers. If it finds no room there, it is taken again at once for the next site.
+The cut goes to the nearest site that answers. If that store fails it, it is taken again at once for the next site.
 """
 
 import asyncio
@@ -21,7 +21,7 @@ class LastResort:
     def __init__(self, store: StoreClient, report: Callable[[Report], None]) -> None:
         self._store, self._report = store, report
         self._not_left: CutStored | Exited | None = None
-        self._tries_without_room = 0
+        self._tries_failed_by_stores = 0
         self._is_under_notice = False
 
     def report(self, report: Report) -> None:
@@ -30,8 +30,8 @@ class LastResort:
             report.is_under_notice = self._is_under_notice
         if isinstance(report, CutStored | Exited):
             self._not_left = report
-        elif isinstance(report, CutFailed) and report.unasked and report.cause.no_room:
-            self._tries_without_room += 1
+        elif isinstance(report, CutFailed) and report.unasked and report.cause.by_store:
+            self._tries_failed_by_stores += 1
         self._report(report)
 
     async def watch(self, nodes: Gang, states: Sequence[NodeState], checkpoints: Checkpoints) -> None:
@@ -41,18 +41,18 @@ class LastResort:
             await asyncio.sleep(look_s)
             if not any(state.must_save for state in states):
                 look_s, tries, rest_s = timing.heartbeat_s, 0, 0.0
-                self._tries_without_room = 0
+                self._tries_failed_by_stores = 0
                 continue
             look_s = timing.heartbeat_s / 8
             if (report := self._not_left) and await self._store.leave_report(report) and report is self._not_left:
                 self._not_left = None
             rest_s -= look_s
             sites = self._store.sites_by_distance()
-            has_untried_site = tries == self._tries_without_room < len(sites)
+            has_untried_site = tries == self._tries_failed_by_stores < len(sites)
             if checkpoints.is_saving:  # orders may come back a moment before the lease does
                 rest_s = doubled(timing.first_unasked_cut_rest_s, max(tries - 1, 0), timing.patience_s)
             elif (rest_s <= 0 or has_untried_site) and not nodes.own.branch.silence.is_any_unheard:
-                turn = self._tries_without_room % len(sites)
+                turn = self._tries_failed_by_stores % len(sites)
                 site = (await self._store.answering_first([*sites[turn:], *sites[: turn + 1]]))[0]
                 if not checkpoints.is_saving:
                     self._is_under_notice = any(state.is_under_notice for state in states)

@@ -198,8 +198,9 @@ class NodeCuts:
             raise Refusal(str(error), gang.LASTING if error.lasting else gang.PASSING) from None
         except (StoreError, OSError) as error:
             self.on_error()
-            no_room = isinstance(error, StoreError) and error.code == "full"
-            raise Refusal(str(error), gang.NO_ROOM if no_room else gang.PASSING) from None
+            if isinstance(error, StoreError):
+                raise Refusal(str(error), gang.NO_ROOM if error.code == "full" else gang.STORE_FAILED) from None
+            raise Refusal(str(error), gang.PASSING) from None
 
     async def _start(self, step: gang.CutStep) -> asyncio.Task[Any] | None:
         async with self._changing:

@@ -47,6 +47,9 @@ class Marker:
             gaps = await self._resolve(caches, request.helper)
             if not await collector.release():
                 gaps = await self._resolve(caches, request.helper)
+            out_of_reach = [root for root in request.stranded if root in gaps and gaps[root].code == "unreachable"]
+            for root in await self._never_copied_here(out_of_reach):
+                del gaps[root]
             if unindexed := list(self._store.packs.unindexed):
                 await self._store.packs.take_in(await asyncio.to_thread(collector.needed_among, unindexed))
             obstacle = next((str(error) for error in gaps.values() if is_blinding(error)), None)
@@ -81,6 +84,16 @@ class Marker:
         errors = await passing.resolve(cached, functools.partial(self._read, helper, []))
         errors = await passing.resolve([root for root, error in errors.items() if is_blinding(error)], anywhere)
         return gaps | {root: error for root, error in errors.items() if is_blinding(error)}
+
+    async def _never_copied_here(self, stranded: list[Digest]) -> list[Digest]:
+        """Those of these unread roots whose missing manifests are surely not at this site.
+
+        A copy brings manifests first, so none has relied on a chunk here, and all that they name was written elsewhere.
+        """
+        passing = self._collector.passing
+        unresolved = [root for root in passing.unresolved if root in stranded]
+        errors = await passing.resolve(unresolved, functools.partial(self._read, None, []))
+        return [root for root, error in errors.items() if error.code == "lost"]
 
     async def _read(
         self, helper: int | None, elsewhere: list[str], manifests: Sequence[Digest]

@@ -4,7 +4,9 @@ It has a file of its own. So it outlives a damaged index, and the coordinator's 
 """
 
 import asyncio
+import shutil
 import sqlite3
+from pathlib import Path
 
 from towline.host.ballast import Ballast
 from towline.host.disk import sync_directory
@@ -24,6 +26,7 @@ from towline.store.api import StoreError, invalid
 from towline.store.server.index import MIRROR_FILE, Index, open_prepared, set_aside_if_damaged
 
 MIRROR_TABLES_VERSION = 2  # version 1 was in the index
+_ROOM_PER_REFILLED_BYTE = 5  # a draft, and then both it and the records in SQLite's log, with their indexes
 _SCHEMA = """
 PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
 CREATE TABLE IF NOT EXISTS records (key TEXT PRIMARY KEY, value BLOB NOT NULL);
@@ -38,6 +41,10 @@ def _prepare(db: sqlite3.Connection) -> None:
     # A damaged schema can still be a valid one, with a wrong name in it.
     db.execute("SELECT name, term, revision, pages, version FROM marks, format LIMIT 0")
     db.execute("SELECT key, value FROM records UNION SELECT key, value FROM draft LIMIT 0")
+
+
+def free_bytes(path: Path) -> int:
+    return shutil.disk_usage(path).free
 
 
 class MirrorFile:
@@ -66,7 +73,10 @@ class MirrorFile:
     def _transact(self, request: MirrorRequest) -> object:
         try:
             db = self._db = self._db or self._connect()
-            answer = self._ballast.commit(db, lambda: self._answer_in(db, request))
+            may_be_refused = isinstance(request, RefillMirror) and request.total_bytes > 0
+            if isinstance(request, RefillMirror) and may_be_refused and request.index == 0:
+                self._require_room(request.total_bytes)
+            answer = self._ballast.commit(db, lambda: self._answer_in(db, request), may_use=not may_be_refused)
             # An open database goes on working after its file is deleted, and would promise what no disk holds.
             if self._path.stat().st_ino != self._inode:
                 raise OSError("it has been replaced")
@@ -76,6 +86,11 @@ class MirrorFile:
                 self._is_suspect = True
                 self._disconnect()
             raise StoreError(f"cannot use {self._path}: {error}", "full" if is_full(error) else "unreachable") from None
+
+    def _require_room(self, refilled_bytes: int) -> None:
+        """Half a refill would use up the room that updates need."""
+        if free_bytes(self._path) < _ROOM_PER_REFILLED_BYTE * refilled_bytes:
+            raise StoreError(f"there is no room to write {self._path} afresh", "full")
 
     def _answer_in(self, db: sqlite3.Connection, request: MirrorRequest) -> object:
         with db:
@@ -138,6 +153,8 @@ def _read(db: sqlite3.Connection, after: str) -> dict[str, bytes]:
 def _update(db: sqlite3.Connection, held: MirrorMark, request: UpdateMirror) -> bool:
     # Within a term the changes may be applied again, as after a lost answer.
     if held.revision != request.base and not (held.term == request.mark.term and held.revision > request.base):
+        return False
+    if request.only_at not in (None, held):
         return False
     changes = request.changes.items()
     db.executemany("REPLACE INTO records VALUES (?, ?)", [(key, value) for key, value in changes if value is not None])

@@ -136,7 +136,8 @@ class DatasetService:
 
     async def _store(self, request: StoreDatasetFiles) -> None:
         known, wanted = self._known.get(request.name), list[ReadDataset]()
-        writer = SiteWriter(self._fleet, self._places.site, request.hold, request.copy_to, Urgency.RESTART)
+        site = request.site or self._places.site
+        writer = SiteWriter(self._fleet, site, request.hold, request.copy_to, Urgency.RESTART)
         for path, digest, size_bytes, with_content in request.files:
             hashed = known.files.get(path) if known else None
             if not hashed or digest_of_file(hashed.pieces, size_bytes) != digest:
