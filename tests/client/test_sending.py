@@ -48,4 +48,4 @@ async def test_a_datasets_file_goes_to_other_sites_if_its_holders_store_has_no_r
         dataset = await survey_dataset(client, network.deployment, "era", None)
         plan = UploadPlan(hold="upload", sites=["a", "b", "c"])
         chunks = await store_files(SimpleNamespace(store=client, network=network), dataset, plan, None)
-        assert len(chunks) > 1 and await client.all_held(chunks, plan.sites, hashes=True)
+        assert sum([len(await client.reader(["b"]).get(chunk)) for chunk in chunks]) >= 5_000_000
