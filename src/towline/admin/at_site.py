@@ -41,6 +41,7 @@ from towline.site.providers.base import QueueError
 
 _WITH_STDERR = ["sh", "-c", 'said=$("$@" 2>&1) && echo "$said" || { echo "$said" >&2; exit 1; }', "sh"]
 _VOTES, _VOTE_WITHIN_S = b"the etcd member votes", 900.0
+_ROUTE_WITHIN_S = 20.0
 _SSH_WITHIN_S = 120.0
 _FOR_UPGRADE = b"for an upgrade\n"  # in the markers of a `down --stay` that `apply` ran, and so may end
 
@@ -164,10 +165,12 @@ class _Site:
         self._receive(request.files)
         if applied == request.applied and not is_upgrading:
             self._run(hosts, "up")
+            self._require_route(request)
             return self._updated()
         self._link_command()
         try:
             self._restart(hosts, request.applied, awaits_vote=request.awaits_vote, resumes=is_upgrading)
+            self._require_route(request)
         except Refusal as refusal:  # it goes back by itself, since the connection may be lost by now
             if is_upgrading or before == file.read_bytes() or (running and self._has_lost_store_of(running[1])):
                 raise
@@ -184,6 +187,18 @@ class _Site:
             self._restart(hosts, applied or msgspec.structs.replace(request.applied, settings=None))
             raise Refusal(f"{refusal}\nIts daemons run again with their earlier settings") from None
         return self._updated()
+
+    def _require_route(self, request: requests.Update) -> None:
+        if not request.needs_route or self._updated().is_queued:
+            return
+        turns, give_up_s = Turns(self.home, self.name), now_s() + _ROUTE_WITHIN_S
+        while (turn := turns.newest()) and turn.lacks_route:
+            if now_s() > give_up_s:
+                raise Refusal(
+                    f"the daemons' {turn} reaches no other site's gateway. If compute nodes have no way out, add the"
+                    " site with --via 'ssh HOST', or give it `via` in deployment.toml"
+                )
+            time.sleep(0.2)
 
     def _has_lost_store_of(self, before: Deployment) -> bool:
         return not all(inspecting.stores_given_up(self.home, self.name, before, self.home.deployment).values())

@@ -94,6 +94,7 @@ class Update(_Request):
     files: dict[str, bytes]
     applied: Applied
     awaits_vote: bool = False  # the reply waits until the site's coordinator replica votes again
+    needs_route: bool = False  # it is refused if the daemons' batch job runs, and reaches no other site
 
 
 class Updated(Config):

@@ -238,10 +238,23 @@ class Rollout:
     def _send(self, home: Home, name: str) -> Updated:
         awaits_vote = self._health.is_led and len(home.deployment.coordinators) > 1
         request = Update(files=_files_for(home, name), applied=self._wanted(home, name), awaits_vote=awaits_vote)
+        request.needs_route = home is self._home and self._has_untried_route(name)
         updated: Updated = self._visits[name].ask(request, Updated)
         for warning in updated.warnings:
             self._tell(f"{name}: {warning}")
         return updated
+
+    def _has_untried_route(self, name: str) -> bool:
+        """Whether its daemons begin to dial out from compute nodes, and some gateway is known to await them."""
+        before, after = self._change.before, self._change.after
+        did, does = (
+            name in each.sites and is_in_batch(each, name) and not each.sites[name].via for each in (before, after)
+        )
+        serving = (before.sites.keys() & after.sites.keys()) - self._health.absent - {name}
+        old, new = (
+            {gateway.public for site in serving for gateway in each.sites[site].gateways} for each in (before, after)
+        )
+        return self._health.is_led and does and not did and any(old & new)
 
     def _wanted(self, home: Home, name: str) -> Applied:
         return Applied(self._release, self._generation, settings_digest(home, name))

@@ -13,6 +13,7 @@ class Turn(Record, kw_only=True):
     life: str  # an address that takes connections until the last of its processes has ended
     addresses: dict[str, str]  # where each daemon listens, by its address in deployment.toml
     problem: str = ""
+    lacks_route: bool = False  # it has to dial out, and has yet to reach any other site's gateway
 
     def __str__(self) -> str:
         return f"job {self.queue_id} on {self.host}"

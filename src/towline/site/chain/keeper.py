@@ -28,7 +28,7 @@ from towline.site.chain.jobs import Jobs, live, of_kind, time_left_s, turn_of
 from towline.site.chain.life import SignsOfLife, doubt_about, end_the_dead
 from towline.site.providers.base import QueueError
 
-_LOOK_EVERY_S = 1.0
+_LOOK_EVERY_S, _DIAL_WITHIN_S = 1.0, 5.0
 _LATE_SHARE = 0.2  # with so little of its time left, a job reports that the next has not started
 
 log = logging.getLogger(__name__)
@@ -54,12 +54,16 @@ class Keeper:
         self._signs = SignsOfLife(host, turns.lock_file(job), self._probed.set)
         own = [service for service in services(home.deployment) if service.site == turns.site]
         self._daemons = [Daemon(home, service, host, self._signs.descriptors) for service in own]
+        sites = home.deployment.sites
+        others = (gateway for name, site in sites.items() if name != turns.site for gateway in site.gateways)
+        self._doors = [] if sites[turns.site].via else [gateway.public for gateway in others if gateway.public]
         self._turn = Turn(
             job=job,
             queue_id=os.environ.get("SLURM_JOB_ID") or os.environ.get("PBS_JOBID", ""),
             host=os.environ.get("SLURMD_NODENAME") or socket.gethostname(),
             life=self._signs.listener.address,
             addresses={daemon.service.address: daemon.address for daemon in self._daemons},
+            lacks_route=bool(self._doors),
         )
         self._problems: dict[str, str] = {}
         self._file = home.file.read_bytes()
@@ -118,7 +122,24 @@ class Keeper:
             is_alone.set()
             await _run(self._of_kind("store", "coordinator"))
 
-        await together([run_agents(), run_owners_of_data(), self._keep_chain()])
+        await together([run_agents(), run_owners_of_data(), self._keep_chain(), self._note_route()])
+
+    async def _note_route(self) -> None:
+        """Only here can it be seen whether compute nodes have a way out. `towline apply` waits for the record."""
+
+        async def is_open(door: str) -> bool:
+            with contextlib.suppress(TimeoutError):
+                return await asyncio.wait_for(listens(door, self._turns.folder), _DIAL_WITHIN_S)
+            return False
+
+        if self._doors:
+            for wait_s in growing_waits(_DIAL_WITHIN_S):
+                if any(await together(map(is_open, self._doors))):
+                    break
+                await asyncio.sleep(wait_s)
+            self._turn.lacks_route = False
+            with contextlib.suppress(OSError):
+                self._turns.rewrite(self._turn)
 
     async def _until_alone(self) -> None:
         report_at_s = now_s() + self._timing.lease_s
