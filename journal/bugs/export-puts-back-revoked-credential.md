@@ -8,7 +8,7 @@ Found by a model testing the operator's tools.
 
 | Option | Why it lost |
 |---|---|
-| `export` asks the daemons for their lists | It must work before any runs, and from a host that reaches none. |
+| `export` asks the daemons for their lists | It must work before any runs, and from a host that reaches none. It [now asks, but needs no answer](restored-home-exports-revoked-credential.md). |
 | `up` refuses to start | A reboot between `revoke` and `export` would keep the host's other daemons down. |
 
 **Test.** `test_a_home_from_a_backup_does_not_put_a_revoked_credential_back_unnoticed` in `tests/cli/test_backup.py`.

@@ -232,3 +232,21 @@ def test_a_home_from_a_backup_does_not_put_a_revoked_credential_back_unnoticed(t
         towline("down")
         towline("init")
         assert not credentials.is_revoked(home, store)
+
+
+def test_a_home_from_a_backup_asks_the_daemons_what_is_revoked_before_it_exports(towline, tmp_path):
+    towline("init")
+    towline("add-user", "ann", tmp_path / "first")
+    backups = [str(shutil.copytree(towline.home, tmp_path / name)) for name in ("backup", "another")]
+    home, proxy, ann = Home(towline.home), Identity("proxy", "node", "local"), Identity("user", "ann")
+    credentials.revoke(home, [home.credential(proxy), home.credential(ann)])
+    towline("init")
+    towline("up")
+    for name in ("backup", "another"):  # on one machine, the daemons' sockets lie in the home
+        shutil.rmtree(tmp_path / name / "run", ignore_errors=True)
+        (tmp_path / name / "run").symlink_to(towline.home / "run")
+    towline("export", "local", tmp_path / "site", TOWLINE_HOME=backups[0])
+    towline("add-user", "ann", tmp_path / "ann", TOWLINE_HOME=backups[1])
+    for name, holder in (("site", proxy), ("ann", ann)):
+        shutil.copy(Home(tmp_path / name).credential(holder), home.credential(holder))
+        assert not credentials.is_revoked(home, holder)

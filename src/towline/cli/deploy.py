@@ -1,6 +1,7 @@
 """Commands that set a deployment up, and start and stop its daemons."""
 
 import asyncio
+import contextlib
 import os
 import re
 import sys
@@ -15,7 +16,7 @@ from towline.cli.common import connect, note, site_names
 from towline.client.session import default_home
 from towline.deploy import chains, keep_revoking
 from towline.deploy.description import shared_paths
-from towline.deploy.holders import revoked_among
+from towline.deploy.holders import learn_revocations, revoked_among
 from towline.deploy.leftovers import settle_pilots, vacate_local_pilots
 from towline.host import supervisor
 from towline.host.disk import replace_file
@@ -71,12 +72,21 @@ def init(plans: list[deploy.SitePlan]) -> None:
         note("to put an edit into effect at a site: towline export SITE DIR, copy that there, and restart its daemons")
 
 
+def _home_to_export_from() -> Home:
+    home = Home(default_home())
+    with contextlib.suppress(
+        Refusal, OSError
+    ):  # an export needs neither a daemon nor a sound credential of the admin's
+        asyncio.run(learn_revocations(home))
+    return home
+
+
 @click.command()
 @_site
 @_directory
 def export(site: str, directory: Path) -> None:
     """Write a home for one site, with only that site's credentials. Again after each edit."""
-    deploy.export_site(Home(default_home()), site, directory)
+    deploy.export_site(_home_to_export_from(), site, directory)
     note(f"copy {directory} to where {site}'s daemons and compute nodes can read it. With TOWLINE_HOME set: towline up")
 
 
@@ -86,7 +96,7 @@ def export(site: str, directory: Path) -> None:
 @click.option("--admin", is_flag=True, help="May see and cancel everybody's jobs, and drain sites.")
 def add_user(name: str, directory: Path, admin: bool) -> None:
     """Issue a credential, and write a home for its holder in DIR."""
-    deploy.export_person(home := Home(default_home()), Identity("admin" if admin else "user", name), directory)
+    deploy.export_person(home := _home_to_export_from(), Identity("admin" if admin else "user", name), directory)
     note(f"give {directory} to {name}, to use as TOWLINE_HOME")
     if home.deployment.users_trust_each_other:
         note("users_trust_each_other is set, so their jobs can read other users' data, and others' can read theirs")

@@ -91,6 +91,15 @@ def etcd_may_still_admit(home: Home, holders: Sequence[Identity]) -> bool:
     return any(each.role == "coordinator" for each in holders) and credentials.drew_serials_at_random(home)
 
 
+async def learn_revocations(home: Home) -> dict[Service, str]:
+    """Learns every daemon's list, since this home's may be from a backup. Returns the silent ones, with reasons."""
+    daemons, unheard = services(home.deployment), dict[Service, str]()
+    for admin in (each for each in home.people() if each.role == "admin"):  # no daemon answers one who was revoked
+        if len(unheard := await revocation_push.ask(Network(home, admin), daemons, _TELL_LIMIT_S)) < len(daemons):
+            break
+    return unheard
+
+
 async def revoke(home: Home, holders: Sequence[Identity]) -> dict[Service, str]:
     """Revokes the credentials, and returns the other daemons that could not be told, each with the reason.
 
@@ -98,11 +107,7 @@ async def revoke(home: Home, holders: Sequence[Identity]) -> dict[Service, str]:
     """
     daemons = services(home.deployment)
     admins = [each for each in home.people() if each.role == "admin"]
-    # First learn every daemon's list, since this home's may be from a backup.
-    unheard: dict[Service, str] = {}
-    for admin in admins:  # it may then hold admins who have been revoked since, and whom no daemon answers
-        if len(unheard := await revocation_push.ask(Network(home, admin), daemons, _TELL_LIMIT_S)) < len(daemons):
-            break
+    unheard = await learn_revocations(home)
     admins.sort(key=lambda each: (each not in holders and credentials.is_revoked(home, each), each in holders))
     held = [each for each in holders if home.credential(each).exists()]
     if holders or revocations_of(home).lacks_some:
