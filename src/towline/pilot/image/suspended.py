@@ -19,9 +19,16 @@ def is_suspended_rank(pid: int) -> bool:
     return procfs.stat(pid).state == b"T" and b"/libmpi" in procfs.read(pid, "maps") and not _is_helper(pid)
 
 
+def _has_joined(pid: int) -> bool:
+    return b"/fabric.node" in procfs.read(pid, "maps")
+
+
 def _is_helper(pid: int) -> bool:
-    """Whether an older process has joined the world as the same rank. That is an ancestor, unless this is an orphan."""
-    rank, top = rank_of(pid), pid
+    """Whether another process has joined the world as the same rank, and this one is not its wrapper.
+
+    A child that a rank has forked seems to have joined too, so the older of two is the rank.
+    """
+    rank, top, seems_joined = rank_of(pid), pid, _has_joined(pid)
     with contextlib.suppress(PermissionError):  # which no process of the rank gives
         while rank is not None and rank_of(top) == rank:
             top = procfs.stat(top).parent
@@ -31,7 +38,7 @@ def _is_helper(pid: int) -> bool:
             if rank_of(other) == rank and other != pid:
                 family += procfs.children(other)
                 is_older = (procfs.stat(other).field(_START_TIME), other) < (procfs.stat(pid).field(_START_TIME), pid)
-                if is_older and b"/fabric.node" in procfs.read(other, "maps"):
+                if (is_older or not seems_joined) and _has_joined(other):
                     return True
     return False
 
