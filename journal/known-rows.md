@@ -32,8 +32,8 @@ These tables give each row's outcome. A link leads to the bug's own file. An ope
 | A22 | `ld.so --library-path DIR PROGRAM` exits with status 127. | Fixed: [loaders-own-library-path-fails](bugs/loaders-own-library-path-fails.md). |
 | A23 | A command that only a Makefile names stays behind. | Open, with a test: [command-in-makefile-stays-behind](bugs/command-in-makefile-stays-behind.md). |
 | A24 | A leg cannot deliver a name that an earlier leg has removed. | Fixed: [remade-file-waits-to-be-delivered](bugs/remade-file-waits-to-be-delivered.md). |
-| A25 | A job cannot write in a folder that was made to hold a dataset. | Open, with a test: [inner-datasets-parent-is-read-only](bugs/inner-datasets-parent-is-read-only.md). |
-| A26 | A relative link into a dataset dangles after a fetch elsewhere. | Open, with a test: [link-into-inner-dataset-dangles](bugs/link-into-inner-dataset-dangles.md). |
+| A25 | A job cannot write in a folder that was made to hold a dataset. | Fixed: [inner-datasets-parent-is-read-only](bugs/inner-datasets-parent-is-read-only.md). |
+| A26 | A relative link into a dataset dangles after a fetch elsewhere. | Fixed: [link-into-inner-dataset-dangles](bugs/link-into-inner-dataset-dangles.md). |
 | A27 | A delivered link leaves a needless `.yours`. | Fixed: [delivered-link-gets-needless-copy](bugs/delivered-link-gets-needless-copy.md). |
 | A28 | A key counts a program that its own job has made. | Open, with a test: [key-counts-program-that-job-made](bugs/key-counts-program-that-job-made.md). |
 | A29 | The success check doubts a model without MPI. | Open, with a test: [success-check-doubts-serial-model](bugs/success-check-doubts-serial-model.md). |
@@ -70,7 +70,7 @@ These tables give each row's outcome. A link leads to the bug's own file. An ope
 | B16 | An abstract socket that serves as a lock has a winner on each node. | Fixed: [abstract-socket-lock-has-two-winners](bugs/abstract-socket-lock-has-two-winners.md). |
 | B17 | A static tool, `/proc/ID/fd/N` or a subfolder evades the owner's check in `/dev/shm`. | It shows on one node, where the reader gets the right bytes. Not fixed, and it has no test. |
 | B18 | A `dlopen` that a move interrupts may take one library for another. | Not tried. |
-| B19 | Another process's `/proc/ID/exe` gives the program that has replaced its own. | Open, with a test: [other-processes-exe-is-its-replacement](bugs/other-processes-exe-is-its-replacement.md). |
+| B19 | Another process's `/proc/ID/exe` gives the program that has replaced its own. | Fixed: [other-processes-exe-is-its-replacement](bugs/other-processes-exe-is-its-replacement.md). |
 | B20 | A launcher with no stand-in is not found, and the script completes without its model. | No bug: the script does the same under any queue that lacks that launcher. |
 | B21 | `wait` and `fetch` exit 0 for a job that missed a late input. | Fixed: [late-forcing-file-reads-as-absent](bugs/late-forcing-file-reads-as-absent.md). |
 | B22 | A checkpoint counts with a damaged chunk at its second site. | For new chunks, fixed: [copy-counts-before-it-is-read-back](bugs/copy-counts-before-it-is-read-back.md). Rot in a reused chunk is a [stated limit](../docs/storage.md#what-is-checked). |
@@ -84,7 +84,7 @@ These tables give each row's outcome. A link leads to the bug's own file. An ope
 | B30 | A fenced job can signal another user's processes, and test a guessed name. | A [stated limit](../docs/security.md#privacy-between-users). Not tried. |
 | B31 | etcd accepts a revoked credential that an earlier release issued. | A [stated limit](../docs/security.md#revoking-a-credential), which `revoke` reports. Not tried. |
 | B32 | A secret in a variable with an ordinary name is stored unencrypted. | A [stated limit](../docs/software.md#environment-and-limits). |
-| B33 | `add-site --daemons batch` stops the service. | While its job is queued, fixed: [add-site-with-queued-daemons-stops-service](bugs/add-site-with-queued-daemons-stops-service.md). It still does so for three minutes if the compute nodes have no way out. Open, with a test: [batch-site-without-a-route-stops-service](bugs/batch-site-without-a-route-stops-service.md). |
+| B33 | `add-site --daemons batch` stops the service. | While its job is queued, fixed: [add-site-with-queued-daemons-stops-service](bugs/add-site-with-queued-daemons-stops-service.md). It still does so for three minutes if the compute nodes have no way out. Fixed: [batch-site-without-a-route-stops-service](bugs/batch-site-without-a-route-stops-service.md). |
 | B34 | A fetch waits without a limit for a server whose reads hang. | Fixed: [hung-reads-at-one-store-hang-fetch](bugs/hung-reads-at-one-store-hang-fetch.md), [hung-reads-at-one-store-stop-jobs](bugs/hung-reads-at-one-store-stop-jobs.md), [hung-reads-at-one-store-block-submissions](bugs/hung-reads-at-one-store-block-submissions.md). |
 | B35 | A delivery waits while its one store server is down, though the site has another. | A [stated limit](../docs/delivery.md#when-dir-is-full-missing-or-out-of-reach). Not tried. |
 | B36 | An accumulate never reaches a target that spins with no MPI call, where `mpiexec` on one node delivers it. | Open, with a test: [mpich-accumulate-waits-for-spinning-target](bugs/mpich-accumulate-waits-for-spinning-target.md). |
@@ -97,8 +97,8 @@ These tables give each row's outcome. A link leads to the bug's own file. An ope
 | B43 | An index of version 1 cannot be migrated on a full disk. | Not tried. |
 | B44 | A rank's own SIGKILL passes for a node's fault. | Fixed: [ranks-own-sigkill-runs-job-three-times](bugs/ranks-own-sigkill-runs-job-three-times.md). |
 | B45 | A watchdog `(sleep 1h; kill $$) &`, or `ssh-agent`, fails a finished job after `--linger`. | No bug, and a [stated limit](../docs/jobs.md#background-processes). In a rank both fail the job and keep its files, where MPICH's `mpiexec` waits for them too. A batch script with the watchdog completes, unless `--linger` is given. |
-| B46 | A purge that goes by modification times takes a running job's old inputs from its node. | Open, with a test: [purge-by-age-takes-running-jobs-input](bugs/purge-by-age-takes-running-jobs-input.md). |
-| B47 | `uv run`, astropy, joblib and `script` fail a job. | Open, with a test: [astropy-and-joblib-fail-the-job](bugs/astropy-and-joblib-fail-the-job.md). `uv run` fails loudly, and ran with [the manual's remedy](../docs/files.md#what-is-refused). `script` fails, and the job goes on. |
+| B46 | A purge that goes by modification times takes a running job's old inputs from its node. | Fixed: [purge-by-age-takes-running-jobs-input](bugs/purge-by-age-takes-running-jobs-input.md). |
+| B47 | `uv run`, astropy, joblib and `script` fail a job. | Fixed: [astropy-and-joblib-fail-the-job](bugs/astropy-and-joblib-fail-the-job.md). `uv run` fails loudly, and ran with [the manual's remedy](../docs/files.md#what-is-refused). `script` fails, and the job goes on. |
 | B48 | `scontrol requeue`, `sinfo` and `sshare` fail a batch script. A `#!/bin/sh` script that counts on bash goes wrong. | The first is a [stated limit](../docs/batch-scripts.md#the-queues-commands). The second is no bug, by reading: `/bin/sh` was dash on that machine, with or without Towline. |
 | B49 | A signal mask that an inline `syscall` sets kills a rank on a provider. | Fixed: [inline-signal-mask-kills-rank-on-provider](bugs/inline-signal-mask-kills-rank-on-provider.md). |
 | B50 | With Intel MPI, a scatter of zero items into a larger room aborts. | No bug: it aborts under Intel's own launcher too. |

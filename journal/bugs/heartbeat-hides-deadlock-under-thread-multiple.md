@@ -15,3 +15,6 @@ Control: With `MPI_THREAD_FUNNELED` the job fails as it should.
 Avoid: Bound such a job with `--max-time`.
 Made by: no fix
 Found by: a model testing what the fixes left
+
+**Why it stays open.** Until it sends, a thread that sleeps N times and then sends makes the same calls as one that never will. The suite has such a sound job, as `timed-poll 12 main-receives` in
+`tests/end_to_end/test_stuck_and_crashed.py`. Its thread has made no MPI call before, so excusing only threads that have would fail it too.

@@ -82,6 +82,14 @@ def test_a_deadlock_is_found_in_any_thread_and_on_a_files_lock(towline, words):
     assert "made no progress" in said
 
 
+@pytest.mark.parametrize(("library", "mode"), [("openmpi", "ticks"), ("mpich", "alarms")])
+def test_a_timer_that_only_ticks_does_not_hide_a_deadlock(towline, library, mode):
+    subprocess.run([f"mpicc.{library}", "-pthread", SOURCE, "-o", towline.cwd / "ticking"], check=True)
+    job = towline("submit", "-n", 2, "--fail-if-stuck", "1s", "./ticking", mode).stdout.strip()
+    with Client(towline.home) as client:
+        wait_until(lambda: "made no progress for" in (client.status(job).reason or ""))
+
+
 def test_a_script_that_prints_beside_a_deadlocked_step_does_not_hide_it(towline):
     towline.script("job.sh", "while sleep 0.5; do date; done & srun ./troubled receive")
     said = towline("run", "-n", 2, "--fail-if-stuck", "4s", "--batch", "job.sh", status=1).stderr

@@ -8,6 +8,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/file.h>
+#include <sys/time.h>
 #include <sys/timerfd.h>
 #include <unistd.h>
 
@@ -25,6 +26,7 @@ static void *beat(void *unused) {
 }
 
 static void wake(int signal) {}
+static void wake_again(int signal) { alarm(1); }
 
 __attribute__((noinline)) void go_wrong(long seconds) {
     static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
@@ -34,7 +36,9 @@ __attribute__((noinline)) void go_wrong(long seconds) {
     int flag = 0, word;
     if (is("thread")) pthread_create(&thread, 0, compute, (void *)1000000);
     if (is("heartbeat")) pthread_create(&thread, 0, beat, 0);
-    if (is("receive") || is("thread") || is("heartbeat"))
+    if (is("ticks") && signal(SIGALRM, wake) != SIG_ERR) setitimer(ITIMER_REAL, &(struct itimerval){{1}, {1}}, 0);
+    if (is("alarms") && signal(SIGALRM, wake_again) != SIG_ERR) alarm(1);
+    if (is("receive") || is("thread") || is("heartbeat") || is("ticks") || is("alarms"))
         MPI_Recv(&word, 1, MPI_INT, 0, 7, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
     if (is("poll")) MPI_Irecv(&word, 1, MPI_INT, 0, 7, MPI_COMM_WORLD, &request);
     while (is("poll") && !flag) MPI_Test(&request, &flag, MPI_STATUS_IGNORE);

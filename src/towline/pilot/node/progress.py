@@ -6,6 +6,7 @@ serial work for which all the others wait.
 
 import asyncio
 import contextlib
+import math
 import os
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
@@ -13,13 +14,14 @@ from dataclasses import dataclass
 from towline.host.clock import now_s
 from towline.pilot.contracts import Ranks
 from towline.pilot.fabric.router.node_file import Mailbox
-from towline.pilot.node.thread_waits import is_idle, waits_without_limit
+from towline.pilot.node.thread_waits import is_idle, is_open_mpis, waits_without_limit
 from towline.pilot.process import procfs
 from towline.pilot.stacks.alarms import Alarm
 from towline.protocol.gang import Activity, Progress
 
 _LEAST_WAITING_OF_WALL, _LEAST_WAITING_OF_CPU, _MOST_IDLE_CPU = 0.25, 0.9, 0.02
 _MOST_UNCOUNTED_OF_WALL = 0.25
+_LEAST_TICKS = 2
 _SWITCHES = (b"voluntary_ctxt_switches", b"nonvoluntary_ctxt_switches")
 _TICK_S = 1 / os.sysconf("SC_CLK_TCK")
 _STANDBY_THREAD = b"towline-standby"  # native/fabric/transport/standby.c: its polling is none of the program's work
@@ -35,6 +37,21 @@ class _Sample:
     switches: dict[tuple[int, int], int]  # how often each has left its core
 
 
+@dataclass
+class Countdown:
+    """A timer with no interval, as seen at several looks. Its handler may set it again each time."""
+
+    first_seen_s: float
+    due_s: float = math.inf
+    expiries: int = 0
+
+    def only_ticks(self, at_s: float, left_s: float) -> bool:
+        """A watchdog may warn and then allow more time, so one expiry proves nothing, nor does a longer setting."""
+        self.expiries += self.due_s < at_s
+        self.due_s = at_s + left_s
+        return self.expiries >= _LEAST_TICKS and left_s * self.expiries <= at_s - self.first_seen_s
+
+
 class ProgressWatch:
     def __init__(self, processes: Ranks, mailboxes: Callable[[], Mapping[int, Mailbox]]) -> None:
         """`mailboxes` gives those of the running steps' ranks, by their ids."""
@@ -42,6 +59,7 @@ class ProgressWatch:
         self._exchanges: int | None = None
         self._last: _Sample | None = None
         self._suspensions = 0
+        self._countdowns: dict[int, Countdown] = {}  # by owner, since the ranks last worked
 
     @contextlib.contextmanager
     def suspended(self) -> Iterator[None]:
@@ -54,6 +72,11 @@ class ProgressWatch:
 
     async def look(self) -> Progress | None:
         """None if it cannot tell yet."""
+        if (progress := await self._look()) and "works" in progress.ranks:
+            self._countdowns.clear()
+        return progress
+
+    async def _look(self) -> Progress | None:
         mailboxes = self._mailboxes()
         before, self._exchanges = self._exchanges, sum(each.exchanges for each in mailboxes.values())
         if before not in (None, self._exchanges):  # the usual case, which costs next to nothing
@@ -74,10 +97,14 @@ class ProgressWatch:
     def allow_for(self, alarms: Mapping[int, set[Alarm]], progress: Progress) -> None:
         """A timer is a time limit, unless it only interrupts a lone thread's wait in MPI again and again."""
         ranks, families = self._mailboxes(), self._processes.families()
-        for owner, kinds in alarms.items():
+        earlier, self._countdowns = self._countdowns, {}
+        for owner, timers in alarms.items():
             activities = progress.ranks if owner in ranks else progress.scripts
-            only_interrupts = kinds == {"repeats"} and activities == {"awaits messages"}
-            if kinds and not (only_interrupts and len(_use({owner: families.get(owner, ())})[0]) == 1):
+            is_limit = False
+            if left_s := max((each.left_s for each in timers if not each.repeats), default=0):
+                countdown = self._countdowns[owner] = earlier.get(owner) or Countdown(now_s())
+                is_limit = not countdown.only_ticks(now_s(), left_s)
+            if timers and (is_limit or activities != {"awaits messages"} or _own_threads(families.get(owner, ())) != 1):
                 activities.add("works")
 
 
@@ -135,6 +162,10 @@ class _Change:
             mains = [(pid, thread) for pid, thread in cpu_s.keys() - active if pid == thread]
             return "blocked" if all(waits_without_limit(*each) for each in mains) else "works"
         return "blocked" if not busy and all(waits_without_limit(*each) for each in cpu_s) else "works"
+
+
+def _own_threads(pids: Sequence[int]) -> int:
+    return sum(not is_open_mpis(*each) for each in _use({0: pids})[0])
 
 
 def _use(families: Mapping[int, Sequence[int]]) -> tuple[dict[tuple[int, int], float], dict[tuple[int, int], int]]:

@@ -21,15 +21,24 @@ def _call_of(pid: int, thread: int) -> list[int]:
     return [int(word, 0) for word in procfs.read(pid, f"task/{thread}/syscall").split()]
 
 
+def _limit_ms(number: int, *arguments: int) -> int:
+    return ctypes.c_int(arguments[_LIMIT_ARGUMENT[number]]).value if number in _LIMIT_ARGUMENT else 0
+
+
+def is_open_mpis(pid: int, thread: int) -> bool:
+    """Whether it is one of that library's event threads, which run none of the program's code."""
+    with contextlib.suppress(OSError, ValueError):
+        waits_long = _limit_ms(*_call_of(pid, thread)) >= _OPEN_MPIS_LEAST_LIMIT_MS
+        return waits_long and b"/libtowline-openmpi" in procfs.read(pid, "maps")
+    return False
+
+
 def is_idle(pid: int, thread: int) -> bool:
     """MPI libraries have threads that wait for events for as long as the process lives."""
     with contextlib.suppress(OSError, ValueError):
         number, *arguments = _call_of(pid, thread)
         if number in _LIMIT_ARGUMENT:
-            limit_ms = ctypes.c_int(arguments[_LIMIT_ARGUMENT[number]]).value
-            if limit_ms >= _OPEN_MPIS_LEAST_LIMIT_MS:
-                return b"/libtowline-openmpi" in procfs.read(pid, "maps")
-            return limit_ms < 0
+            return _limit_ms(number, *arguments) < 0 or is_open_mpis(pid, thread)
         if number in _ACCEPTS:
             return True
     return waits_without_limit(pid, thread)

@@ -1,20 +1,25 @@
 """Asks a parked process whether a timer will wake it. /proc shows no alarm, nor whether a POSIX timer is set."""
 
 import contextlib
+import math
 import os
 import re
 import signal
+import struct
 import time
-from typing import Literal
+from typing import NamedTuple
 
 from towline.pilot.process import layout, procfs
 from towline.pilot.process.remote_process import Call, RemoteProcess
 
-Alarm = Literal["once", "repeats"]
-
-_TIME_BYTES = 16  # a timer's setting is its interval, and then the time that is left
+_SETTING = struct.Struct("4q")  # of a timer: its interval, and then the time that is left
 _POSIX_TIMER = re.compile(rb"ID: (\d+)\nsignal: (\d+)/.*\nnotify: (\w+)/.*\nClockID: (\d+)")
 _CPU_CLOCKS = (time.CLOCK_PROCESS_CPUTIME_ID, time.CLOCK_THREAD_CPUTIME_ID)  # and all below zero
+
+
+class Alarm(NamedTuple):
+    repeats: bool
+    left_s: float = math.inf  # if it is known
 
 
 def alarms_of(pid: int, remote: RemoteProcess | None) -> set[Alarm]:
@@ -26,7 +31,7 @@ def alarms_of(pid: int, remote: RemoteProcess | None) -> set[Alarm]:
         handles = int(procfs.table(pid, "status")[b"SigCgt"], 16) & layout.signal_bit(signal.SIGALRM)
         if not (handles or _posix_timers(pid)):
             return _of_descriptors(pid)
-    return {"once"}
+    return {Alarm(repeats=False)}
 
 
 def _ask(remote: RemoteProcess) -> set[Alarm]:
@@ -37,9 +42,9 @@ def _ask(remote: RemoteProcess) -> set[Alarm]:
     with remote.scratch_page() as page:
         for call, timer in questions:
             remote.call(call, timer, page)
-            setting = remote.read(page, 2 * _TIME_BYTES)
+            setting = _SETTING.unpack(remote.read(page, _SETTING.size))
             if any(setting):  # one that repeats shows no time left while its signal is pending
-                found.add("repeats" if any(setting[:_TIME_BYTES]) else "once")
+                found.add(Alarm(any(setting[:2]), setting[2] + setting[3] / 1e9))
     return found
 
 
@@ -56,5 +61,5 @@ def _of_descriptors(pid: int) -> set[Alarm]:
     for fd in os.listdir(f"/proc/{pid}/fd"):
         with contextlib.suppress(FileNotFoundError):
             if b"it_value:" in (text := procfs.read(pid, f"fdinfo/{fd}")) and b"it_value: (0, 0)" not in text:
-                found.add("once" if b"it_interval: (0, 0)" in text else "repeats")
+                found.add(Alarm(repeats=b"it_interval: (0, 0)" not in text))
     return found
