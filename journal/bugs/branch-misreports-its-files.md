@@ -1,17 +1,11 @@
 # A completed branch can say that its files were not placed, although they were
 
-**Open.** `tests/known_issues/cases/branch-misreports-its-files/` shows it, in the simulation only.
+Found by the simulation. A branch's first incarnation lost its pilot, and the coordinator then lost its disk three times before the second ran.
 
-Kind: wrong status. The output is right.
-Rank: 3
-Area: steering
-Promise: A job's status says what became of each put.
-Trigger: A branch's first incarnation lost its pilot, and the coordinator then lost its disk three times before the second ran.
-Expected: The put is shown as done.
-Got: "namelist is not placed: the job ended first", with the put in the job's output.
-Cause: Not known.
-Repeats: Seed 20153, with two events and ensembles.
-Control: The same seed without its lost disks, which takes another course.
-Avoid: If a branch says that its files were not placed, look at its output before you run it again.
-Made by: Not tried at the release.
-Found by: the simulation
+**How it showed.** "namelist is not placed: the job ended first", with the put in the job's output.
+
+**Cause,** as the code then stood. The lost disks were a wrong guess. The lead's site was out of reach, so its `Exited` came through another site, ahead of `EventsTaken`, and the coordinator took the tied put for missed. A cut that overtook the report would likewise have shown a refused put as done.
+
+**Fix.** The reports of a cut, an exit and a termination carry what became of the last events.
+
+**Test.** `test_an_end_that_overtakes_the_report_of_a_signal_shows_that_it_came` in `tests/coordinator/test_signals.py`.

@@ -10,8 +10,4 @@ Found by a model testing chains with delivery, branches and reruns. A side job a
 
 Refusing while any job beside it runs was rejected, since none of a driver's independent jobs could then be removed before the last has ended. So a job counts as a leg if a call of its has been reported, it has its submitter's name, or its script names `sbatch` or `qsub`. A leg of another name that submits only through a helper script is not seen until that call is reported.
 
-**Test.** `test_a_side_job_stays_until_its_chain_has_had_it_but_a_drivers_job_may_go` in `tests/end_to_end/test_chains_run_again.py`.
-
-**Cost.** Such a job's room is freed one leg later, and its removal looks once at each job that has not ended.
-
-**For users.** `remove` now refuses a completed side job until its chain's next job has started, or the chain has ended.
+That guess erred both ways, and [has been replaced](side-job-is-removed-before-helper-submits.md).

@@ -6,8 +6,6 @@ Found by a model that tried to break the fixes, and made by aadeb468. Leg 1 subm
 
 **Cause,** as the code then stood. `_rerun` in `coordinator/state/user_requests.py` leaves job 2 out through `without_descendants`, so the rerun of job 3 still names the old one.
 
-**Fix.** The command is refused with a remedy (`refuse_stranded` in `coordinator/state/legs.py`), since the new leg has no id yet.
+**Fix.** The follower's rerun follows the new chain, leg by leg, until the needed leg has been submitted again, and then waits for that (`JobSpec.awaits_repeats`). If the chain ends first, the old leg counts. A first fix refused the command, which the release had run.
 
-**Test.** `test_a_rerun_is_refused_that_would_need_a_leg_which_is_left_out` in `tests/coordinator/test_queue_calls.py`.
-
-**For users.** `rerun` refuses a job that waits for a leg which the same rerun will submit anew: submit that job again afterwards.
+**Test.** `test_a_rerun_waits_for_the_new_id_of_a_leg_which_is_left_out` in `tests/coordinator/test_queue_calls.py`, and `test_the_follower_of_a_last_leg_is_run_again_with_its_chain` in `tests/end_to_end/test_chains_run_again.py`.

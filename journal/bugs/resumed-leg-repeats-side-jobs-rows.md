@@ -1,17 +1,19 @@
 # `rerun --from-checkpoint` of a leg runs its completed side job again, and the rows come twice
 
-**Open.** `tests/known_issues/cases/resumed-leg-repeats-side-jobs-rows/` shows it.
+Found by a model that tried to break the fixes. A leg submits a side job, is saved, and fails. The side job appends a row and completes. The user reruns the leg from its checkpoint, and fetches each job.
 
-Kind: wrong answer
-Rank: 2
-Area: Chains
-Promise: `docs/batch-scripts.md`, `sbatch` "submits once"; `docs/paths.md`, a job from `rerun --from-checkpoint` counts as the one that it continues
-Trigger: A leg submits a side job, is saved, and fails. The side job appends a row and completes. The user reruns the leg from its checkpoint, and fetches each job.
-Expected: The table has that row once.
-Got: The side job is made and run a second time under the same id of the queue, and the table has the row twice, with no word. If the leg appends too, the fetch of the second side job and of all later legs is refused instead, since the table "has been edited".
-Cause: The rerun takes the checkpoint's calls anew in `coordinator/state/queue_calls.py`, and the jobs that they make have no `rerun_of`.
-Repeats: 2 of 2
-Control: Passes if the leg does not fail.
-Avoid: Fetch only one of the two side jobs.
-Made by: no fix for the second run. At the release its fetch was refused, so the row came once.
-Found by: a model that tried to break the fixes
+**How it showed.** The side job is made and run a second time under the same id of the queue, and the table has the row twice, with no word. If the leg appends too, the fetch of the second side job and of all later legs is refused instead, since the table "has been edited".
+
+**Cause,** as the code then stood. The rerun takes the checkpoint's calls anew in `coordinator/state/queue_calls.py`, and the jobs that they make have no `rerun_of`.
+
+**Fix.** A job that a rerun submits is a rerun of the job that an earlier try submitted with the same call (`coordinator/state/repeated_calls.py`). So its lines replace that job's, with or without `--from-checkpoint`. A fetch knew an earlier try by its equal inputs, which these two lack, so the status now says when each try was submitted.
+
+Not submitting the side job again was rejected: it had worked on the failed leg's files. So was matching calls by their order, since a rerun that skips a finished case would then replace that case's rows with another's.
+
+If the leg appends to the same table, and its rerun is fetched by itself after the old side job, one of the later fetches is still refused, and names `--replace`. Fetching only the new side job gives the right table.
+
+**Test.** `test_the_side_job_of_a_rerun_replaces_that_of_the_first_try` in `tests/end_to_end/test_chains_run_again.py`, and `test_a_reruns_calls_repeat_only_the_jobs_that_were_asked_for_alike` in `tests/coordinator/test_queue_calls.py`.
+
+**Cost.** A rerun reads its earlier tries' calls when it makes its own.
+
+**For users.** If you fetched the jobs that two tries of one leg submitted, check tables that they append to for doubled rows.

@@ -395,3 +395,15 @@ def test_the_ids_are_shown_though_submit_is_interrupted_as_it_hangs_up(towline, 
     done = CliRunner().invoke(launch.submit, ["-n", "1", "--input", str(towline.cwd), "--stdin", __file__, "true"])
     monkeypatch.undo()
     assert (done.exit_code, done.stdout) == (1, "2\n")
+
+
+def test_what_a_later_leg_has_read_is_compared_too(towline, client, tmp_path):
+    (forcing := tmp_path / "forcing").write_text("old")
+    for name, text in {"setup": "sbatch model", "model": f"cat {forcing}"}.items():
+        (towline.cwd / name).write_text(f"#!/bin/sh\n#SBATCH -n 1\n{text}\n")
+    first = client.submit(job := Job(command="setup", input=str(towline.cwd), key="k"))
+    assert [client.wait([id])[0].state for id in ("2", "3")] == ["completed"] * 2
+    assert client.submit(job) == first
+    forcing.write_text("new")
+    with pytest.raises(Refusal, match=r"has looked at .*forcing"):
+        client.submit(job)

@@ -176,3 +176,12 @@ def test_a_job_yields_only_to_a_rerun_that_the_coordinator_knows(scene, monkeypa
         monkeypatch.setattr(StoreAdmin, "deliver", deliver)
         scene.next_round(job)
         assert scene.next_round(job).lost_tries == lost
+
+
+def test_a_pause_for_delivery_is_no_run_time(scene, monkeypatch):
+    scene.until_shown(first := scene.submit(steps=100), "completed")
+    [job] = scene.ask(api.Rerun(key="limited", ids=[first], max_time_s=20.0), OWNER)
+    scene.until_shown(job, "running")
+    monkeypatch.setattr(DeliveryPace, "holds_ranks", lambda *_: True)
+    scene.wait(40)
+    assert scene.status(job).state == "paused" and scene.record(job).run_s < 5

@@ -6,7 +6,9 @@ import pytest
 
 from tests.simulation import events
 from tests.simulation.rank_processes import RankProcesses
+from tests.simulation.replicas import ControlStore
 from tests.support.scene import Scene
+from towline.coordinator.state.user_events import UserEvents
 from towline.pilot.lead.lead import Lead
 from towline.protocol import api
 from towline.protocol.base import Refusal
@@ -180,3 +182,28 @@ def test_the_story_names_a_signal_that_the_end_has_overtaken(scene):
     send(scene, job)
     scene.settle()
     assert "SIGUSR1 is not passed on: the job ended first" in scene.story(job)
+
+
+def test_an_end_that_overtakes_the_report_of_a_signal_shows_that_it_came(scene, monkeypatch):
+    job = start(scene, 5, steps=30)
+    monkeypatch.setattr(UserEvents, "taken", lambda *_: None)
+    send(scene, job)
+    scene.until(lambda: scene.record(job).outcome), scene.wait(1)
+    assert scene.got and [event.state for event in scene.record(job).events] == ["done"]
+
+
+def test_a_signal_waits_for_the_handler_of_a_job_whose_start_was_lost_with_a_disk():
+    scene = Scene("ab", compute="a", mirrored=True)
+    job = scene.submit(steps=500, checkpoint_every_s=1000)
+    scene.wait(0.5)
+    disk = ControlStore(scene.control.term, scene.control.records)
+    scene.faults.strike("storage_down", "b", 20)
+    scene.until(lambda: scene.gangs and scene.gangs[0].steps > 5)
+    scene.faults.strike("coordinator_crash", "a", 20)
+    scene.control, scene.lost_a_disk = disk, True
+    scene.stores.damage("a", 1.0)
+    scene.kill_pilots()
+    scene.until(lambda: len(scene.gangs) > 1 and scene.record(job).ranks == "running")
+    send(scene, job), scene.wait(100)
+    [(_, step)] = scene.gangs[-1].hosted_launches[0].events[0]
+    assert step >= events.HANDLER_STEP

@@ -219,3 +219,10 @@ def test_side_jobs_rows_all_come_back_to_a_table_that_was_put(me, tmp_path):
     for job in (one, *printed(me, one)[-2:]):
         me("wait", job), me("fetch", job, ".")
     assert [path.read_text() for path in me.cwd.glob("table*")] == ["head\n1\n2\n"]
+
+
+def test_a_legs_files_are_newer_than_those_of_a_leg_whose_clock_was_ahead(me):
+    scripts(me, one="touch -d '+5 min' restart.1; touch -d '+1 year' restart.never; sbatch --parsable two")
+    scripts(me, two="echo >restart.2; ls -t restart.*")
+    me("wait", one := me("submit", "one").stdout.strip()), me("wait", two := printed(me, one)[-1])
+    assert printed(me, two) == ["restart.never", "restart.2", "restart.1"]

@@ -269,3 +269,20 @@ async def test_a_restored_try_puts_back_what_a_lost_rerun_has_replaced(site):
         await site.deliver([old], lost_tries=[2])
     assert (await site.deliver([old, await site.file("b.nc", b"next")], lost_tries=[3]))[0].problem is None
     assert site.arrived() == {"a.nc": b"whole", "b.nc": b"next"}
+
+
+@pytest.mark.parametrize("goes_on", [False, True])
+async def test_a_file_that_was_moved_away_comes_again_only_if_the_rerun_begins_anew(site, goes_on):
+    await site.deliver([file := await site.file("a.nc", b"january")])
+    (site.there / "a.nc").unlink()
+    assert not (await site.deliver([file], job="2", goes_on=goes_on))[0].problem
+    assert site.arrived() == ({} if goes_on else {"a.nc": b"january"})
+
+
+@pytest.mark.parametrize(("first", "is_edited"), [(2, False), (2, True), (3, False)])
+async def test_a_chains_rerun_replaces_only_what_that_chain_has_left(site, first, is_edited):
+    await site.deliver([await site.file("a.nc", b"leg 2")], owner="two", job="2")
+    if is_edited:
+        (site.there / "a.nc").write_bytes(b"yours")
+    await site.deliver([await site.file("a.nc", b"again")], job="4", replaces=[(first, 3)])
+    assert (site.arrived() == {"a.nc": b"again"}) == (first == 2 and not is_edited)

@@ -21,6 +21,7 @@ import msgspec
 
 from towline.client.looking import Gone, Live
 from towline.client.members import Member
+from towline.client.names import all_jobs
 from towline.client.session import Session
 from towline.host.backoff import growing_waits
 from towline.host.clock import now_s
@@ -58,9 +59,18 @@ T = TypeVar("T")
 
 
 async def require_same_files(session: Session, members: Sequence[Member], ids: Sequence[JobId]) -> None:
-    """`ids` are the key's jobs, one for each member. One that has been removed has no output that could mislead."""
+    """`ids` are the key's jobs, one for each member. The jobs that they have submitted count too.
+
+    One that has been removed has no output that could mislead.
+    """
     jobs = await session.leader.call(GetJobs(ids=list(ids), missing_ok=True), list[JobStatus])
     comparison, member_of = _Comparison(session), dict(zip(ids, members, strict=True))
+    may_submit = any(each.spec.batch or each.spec.before or each.spec.after for each in members)
+    later = await all_jobs(session, min(map(int, ids))) if may_submit else []
+    for job in sorted(later, key=lambda job: int(job.id)):
+        if job.id not in member_of and job.submitter in member_of:
+            member_of[job.id] = member_of[job.submitter]
+            jobs += [job] * (job.state not in ENDED or bool(job.incarnations))
     await for_each(jobs, lambda job: comparison.require_same(job, member_of[job.id]), _JOBS_AT_ONCE)
 
 

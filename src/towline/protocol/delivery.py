@@ -109,6 +109,7 @@ class Round(Record):
     later_jobs: int = 0  # once its end has been shown: the first id of a job that may have gone on from its files
     lost_tries: list[int] = []  # later reruns that have written there, and that the coordinator no longer knows
     replaces: list[tuple[int, int]] = []  # as `JobSpec.replaces_deliveries_of`
+    goes_on: bool = False  # from an earlier try's checkpoint, so what that has delivered has arrived
     closes: bool = False  # all has been delivered for good, so the server only clears up
 
 

@@ -11,6 +11,7 @@ in the same way: its next checkpoint leaves it parked. If that cannot count, the
 
 from towline.coordinator.state.checkpoints import Checkpoints
 from towline.coordinator.state.context import Context
+from towline.coordinator.state.delivery_pace import DeliveryPace
 from towline.coordinator.state.incarnations import Incarnations
 from towline.coordinator.state.machine import events
 from towline.coordinator.state.records import Job
@@ -22,7 +23,10 @@ _RUN_TIME_SAVED_EVERY_S = 60.0  # a failover forgets what is not saved, which er
 
 
 class Controls:
-    def __init__(self, context: Context, incarnations: Incarnations, checkpoints: Checkpoints) -> None:
+    def __init__(
+        self, context: Context, incarnations: Incarnations, checkpoints: Checkpoints, pace: DeliveryPace
+    ) -> None:
+        self._pace = pace
         self._context, self._incarnations, self._checkpoints = context, incarnations, checkpoints
 
     def checkpoint(self, job: Job) -> None:
@@ -85,6 +89,7 @@ class Controls:
             return
         active, is_running = self._incarnations.active[job.id], job.ranks == "running"
         is_still = self._incarnations.hindrance(job) or (job.is_parked(spec) and not active.cut_problem)
+        is_still = is_still or self._pace.holds_ranks(job)
         unsaved_s = active.running.look(holds=is_running and not (is_still or active.lingering))
         is_up = job.run_s + unsaved_s >= limit_s
         if unsaved_s > (0.0 if is_up or not is_running else min(_RUN_TIME_SAVED_EVERY_S, limit_s / 10)):

@@ -117,12 +117,12 @@ class Lifecycle:
         self.deliveries = Deliveries(context, replication, retention, self.dependencies)
         self.pace = DeliveryPace(context, replication, incarnations, checkpoints, self.dependencies, self.deliveries)
         self.terminations = Terminations(context, incarnations, checkpoints, outcomes)
-        self.controls = Controls(context, incarnations, checkpoints)
+        self.controls = Controls(context, incarnations, checkpoints, self.pace)
         self.user_events = UserEvents(context, replication, retention, incarnations, checkpoints)
         self.obstacles = Obstacles(
             context, replication, data, incarnations, checkpoints, outcomes, self.dependencies, self.pace
         )
-        self.standstills = Standstills(context, agents, incarnations)
+        self.standstills = Standstills(context, agents, incarnations, self.pace)
         self._busy: dict[JobId, None] = {}  # jobs for which the passing of time matters
         self._blocked: dict[JobId, None] = {}  # likewise, but these only wait for an obstacle to go
         self._duties: dict[Duty, Callable[[Job], object]] = {

@@ -150,6 +150,7 @@ class QueueCalls:
         spec = replace(call.spec, inputs=own.inputs, bundle=own.bundle, datasets=own.datasets, needs=list(follows))
         spec.deliveries, spec.branchings = own.deliveries, own.branchings  # a branch repeats its parent's calls
         spec.max_time_s = own.max_time_s  # a rerun may have raised it since the call
+        spec.content_id = own.content_id  # so it records what it reads, for a repeat under its chain's key
         spec.keeps_inputs, spec.replaces_deliveries_of = False, own.replaces_deliveries_of
         spec.queue = replace(queue, follows=follows, one_must_fail=one_must_fail, submitter=job.id)
         spec.queue.filled_for = _filled_for(own)

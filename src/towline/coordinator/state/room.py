@@ -31,6 +31,7 @@ from towline.coordinator.state.lifecycle import Lifecycle
 from towline.coordinator.state.machine.events import CopyAimed, CutGivenUp, OlderCheckpointFreed
 from towline.coordinator.state.output_turns import OutputTurns
 from towline.coordinator.state.records import Job
+from towline.coordinator.state.removed_side_jobs import give_up_removed_side_jobs
 from towline.coordinator.state.replication import Replication, Storage
 from towline.coordinator.state.retention import Retention
 from towline.coordinator.state.spare_copies import SpareCopies
@@ -250,7 +251,7 @@ class Room:
             self._collect_soon(room, storage)
         elif storage.measured_since_s < room.acted_at_s:
             return
-        elif self._retention.give_up_idle_uploads(site):
+        elif self._retention.give_up_idle_uploads(site) or give_up_removed_side_jobs(self._context):
             self._collect_soon(room, storage)
         elif storage.keeps_caches and len(self._sites) > self._context.deployment.copies:
             storage.keeps_caches = False

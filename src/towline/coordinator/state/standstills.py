@@ -6,6 +6,7 @@ wait for the job, and the agents repeat it to a new leader. It is stored once th
 
 from towline.coordinator.state.agents import Agents
 from towline.coordinator.state.context import Context
+from towline.coordinator.state.delivery_pace import DeliveryPace
 from towline.coordinator.state.incarnations import Active, Incarnations
 from towline.coordinator.state.job_states import Queued
 from towline.coordinator.state.machine import events
@@ -19,8 +20,8 @@ _GOES_ON = events.HeldUp(None)
 
 
 class Standstills:
-    def __init__(self, context: Context, agents: Agents, incarnations: Incarnations) -> None:
-        self._context, self._agents, self._incarnations = context, agents, incarnations
+    def __init__(self, context: Context, agents: Agents, incarnations: Incarnations, pace: DeliveryPace) -> None:
+        self._context, self._agents, self._incarnations, self._pace = context, agents, incarnations, pace
         self._lines: dict[JobId, PrintedLine] = {}
 
     def printed(self, job: Job, line: PrintedLine) -> None:
@@ -56,6 +57,8 @@ class Standstills:
     def _of_ranks(self, active: Active) -> events.HeldUp:
         if hindrance := self._incarnations.hindrance(active.job):
             return events.HeldUp("saving" if isinstance(hindrance, OutputNotStored) else "outage", why=str(hindrance))
+        if self._pace.holds_ranks(job := active.job) and job.delivery.problem:
+            return events.HeldUp("saving", why=str(waits.AwaitsDelivery(job.delivery.problem)))
         return events.HeldUp("stuck", active.stuck_for_s) if active.is_stuck and not active.lingering else _GOES_ON
 
     def _has_heard_all(self, active: Active) -> bool:

@@ -7,7 +7,7 @@ but a retry is refused under that key.
 
 import dataclasses
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -319,7 +319,9 @@ class Submissions:
     def made_by(self, user: str, caller: JobId, call: int) -> list[JobId]:
         return self.known(user, key_of_call(caller, call)) or []
 
-    def add_for(self, caller: Job, call: int, specs: list[JobSpec], repeated: dict[int | None, Job]) -> list[JobId]:
+    def add_for(
+        self, caller: Job, call: int, specs: list[JobSpec], repeated: Mapping[int | None, Job] = {}
+    ) -> list[JobId]:
         """For jobs that name only the caller's roots, which are durable already. `repeated` is by member."""
         context, tables = self._context, self._context.tables
         name = submission_name(caller.user, key_of_call(caller.id, call))

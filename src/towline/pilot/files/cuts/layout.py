@@ -58,7 +58,7 @@ class _Making:
 
 def lay_out(replica: Replica, saved: SavedFiles, own_directories: Iterable[Path]) -> LaidOut:
     replica.mounts = Mounts(replica.root, paths := saved.tree.paths, own_directories)
-    layout = _Layout(replica)
+    layout, replica.model.latest_ns = _Layout(replica), max(0, saved.latest_ns)
     layout.make(saved.pages)
     if paths:
         _nest_working_directory(replica, paths.directory)

@@ -20,6 +20,7 @@ from towline.store.paged.tree import PagedTree, Pages, decode_paged_tree
 from towline.store.tree import TREE_VERSION, Directory, Entry, File, HardLink, Tree, read_tree, version_of
 
 _NO_NODE = -2  # as a writer: no node of the new incarnation has written anything yet
+_MOST_CLOCK_LEAD_NS = 900 * 10**9  # of a node's over the coordinator's
 
 
 @dataclass
@@ -27,6 +28,7 @@ class SavedFiles:
     tree: PagedTree  # its own lists of pages may be empty
     pages: Iterator[tuple[Page, list[Record]]]  # directories first. Advancing it takes long, so that is for a thread
     facts: Facts = field(default_factory=lambda: Facts(PART_VERSION))
+    latest_ns: int = field(default=0, kw_only=True)  # each change must get a later time
     # Only from an earlier release's checkpoint, as in `FormerPart`:
     entries: Sequence[Entry] = ()
     refused: Sequence[bytes] = ()
@@ -56,7 +58,16 @@ async def get_inputs(launch: Launch, reader: Reader) -> SavedFiles:
             if isinstance(entry := tree.entries[index], File):
                 entry.mtime_ns = max(newest_ns + 1, int(launch.placed_at * 1e9))
     listings = await together(reader.get_manifest(use.root) for use in launch.spec.datasets)
-    return _from_flat(tree, list(zip(launch.spec.datasets, listings, strict=True)))
+    saved = _from_flat(tree, list(zip(launch.spec.datasets, listings, strict=True)))
+    saved.latest_ns = _last_written_ns(tree, int(launch.placed_at * 1e9))
+    return saved
+
+
+def _last_written_ns(tree: Tree, now_ns: int) -> int:
+    """By the clocks of the inputs' writers. A time that no clock can have shown yet was set on purpose."""
+    given = set(tree.given)
+    times = ((entry.mtime_ns, at in given) for at, entry in enumerate(tree.entries) if not isinstance(entry, HardLink))
+    return max((ns for ns, is_given in times if ns <= now_ns + _MOST_CLOCK_LEAD_NS * is_given), default=0)
 
 
 def _newest_ns(tree: Tree) -> int:

@@ -133,7 +133,9 @@ class Judge:
         is_this_tries = old.state == "named" and match.path not in self._ledger.of_earlier_tries
         from_here = len(self._pieces_from_here(match))
         is_dropped = 0 < from_here == len(match.file.extents)
-        has_arrived = (is_this_tries and old.stamp == match.stamp) or (from_here and not status)
+        has_arrived = ((is_this_tries or self._order.goes_on) and old.stamp == match.stamp) or (
+            from_here and not status
+        )
         if old.state == "drafted" or not (is_dropped or (has_arrived and old.state == "named")):
             return None
         entry = self.entry_for(match, old.pieces, is_own=old.is_own)

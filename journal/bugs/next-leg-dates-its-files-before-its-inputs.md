@@ -1,0 +1,15 @@
+# A chain goes on at a site whose clock is behind, and its new files get earlier times than those of the leg before
+
+Found by a model testing the core under load. Each leg picks its restart file with `ls -t`. The first writes at east, and the others run at west, whose clock is 2 minutes behind. A leg must write sooner after the last one than the clocks differ. A step back at one site does the same.
+
+**How it showed.** They run 1, 2, 2 and 2, and all complete.
+
+**Cause,** as the code then stood. `_count_in` in `pilot/files/cuts/layout.py` raises `latest_ns` only by `changed_ns`, which an input lacks. So the times of files that earlier jobs wrote put no floor under `time_of_change` in `native/files/times.h`.
+
+**Fix.** A job's changes are dated after its inputs (`_last_written_ns` in `pilot/files/cuts/saved_files.py`). A user's file counts if it is no newer than the launch, and another job's if it is at most 15 minutes newer.
+
+Without a bound, one input that is dated next year would date all output so. A tree does not say which times were set on purpose, so a writer whose clock is over 15 minutes ahead of the coordinator's is still missed.
+
+**Test.** `test_a_legs_files_are_newer_than_those_of_a_leg_whose_clock_was_ahead` in `tests/end_to_end/test_chains_run_again.py`.
+
+**For users.** If a chain picks files by their times and moved between sites whose clocks differ, check that no leg repeated another.
