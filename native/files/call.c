@@ -120,19 +120,24 @@ __attribute__((noinline)) static int64_t send_with_path(struct call *call) {
     return send_to_proxy(&call->request, text, length + 1 + given);
 }
 
+static int is_of_a_sick_disk(long result) {
+    if (result >= 0) return 0;
+    return result == -ENOSPC || result == -EDQUOT || result == -EIO || result == -EROFS || result == -ESTALE;
+}
+
 long run(struct call *call, long (*handler)(struct call *)) {
     unsigned interruptions = shim_interruptions();
     for (long wait_ns = 200000;;) {
         shim_enter();
         call->thread = 0; /* a restore changes it */
         long result = handler(call);
-        if (result == -ENOSPC && call->held[0] && !call->is_disk_full && shim_level() >= SINCE_ROOM_REQUESTS)
-            result = need(call, (struct request){NO_ROOM, .detail = call->number == SYS_fallocate});
+        if (is_of_a_sick_disk(result) && call->held[0] && !call->is_disk_full && shim_level() >= SINCE_ROOM_REQUESTS)
+            result = need(call, (struct request){NO_ROOM, .from = -result, .detail = call->number == SYS_fallocate});
         release(call);
         if (call->ring && send_to_proxy(&(struct request){RING}, 0, 0)) file_table->doorbell = DOORBELL_ALWAYS;
         call->ring = 0;
         if (result == ASK) call->answer = call->path ? send_with_path(call) : send_to_proxy(&call->request, 0, 0);
-        call->is_disk_full |= call->answer == -ENOSPC;
+        call->is_disk_full |= is_of_a_sick_disk(call->answer); /* the proxy knows of an error that it gave itself */
         shim_leave();
         if (result == WAIT && interruptions != shim_interruptions()) return -EINTR;
         if (result == WAIT)

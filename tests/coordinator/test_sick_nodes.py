@@ -142,3 +142,10 @@ def test_a_store_that_is_down_for_all_makes_no_node_sick():
     scene.faults.strike("storage_down", "b", 60)
     scene.kill_pilots()
     assert finish(scene, [job]) == ({"completed"}, {})
+
+
+def test_a_job_leaves_a_node_that_is_sick_only_while_it_runs_there():
+    scene = scene_with("tight", max_nodes_per_pilot=1, queue_wait_s=30)
+    job = scene.submit(steps=5)
+    assert finish(scene, [job])[0] == {"completed"}
+    assert launches_on(scene, [job], "b0") <= 2

@@ -1,6 +1,8 @@
 """A job needs only as much of a node's disk as it would by itself. Each case runs on a tmpfs of its own."""
 
 import asyncio
+import errno
+import os
 import subprocess
 import sys
 from pathlib import Path
@@ -58,6 +60,25 @@ def test_a_disk_that_holds_the_file_once_is_enough(tmp_path, case):
     script = f'mount -t tmpfs -o size=64m none "$1" && exec {sys.executable} -m {__name__} "$@"'
     command = ["unshare", "-rm", "sh", "-c", script, "-", tmp_path, case.__name__]
     subprocess.run(command, cwd=Path(__file__).parents[2], check=True, timeout=300)
+
+
+FAIL_PWRITE = """
+import ctypes, struct
+steps = (0x20, 0, 0, 0), (0x15, 0, 1, 18), (6, 0, 0, 0x50000 | number), (6, 0, 0, 0x7FFF0000)
+text = ctypes.create_string_buffer(b''.join(struct.pack('HBBI', *step) for step in steps))
+prctl = ctypes.CDLL(None).prctl
+assert prctl(38, 1, 0, 0, 0) == prctl(22, 2, struct.pack('HP', len(steps), ctypes.addressof(text)), 0, 0) == 0
+"""
+
+
+@pytest.mark.parametrize("code", [errno.EDQUOT, errno.EIO, errno.ENOSPC, errno.EROFS])
+async def test_a_write_that_the_disk_refuses_stops_the_incarnation_though_there_is_room(tmp_path, code):
+    async with running_job(tmp_path) as job:
+        (a,) = await job.start(1)
+        await a("fd = os.open('day', os.O_CREAT | os.O_WRONLY)")
+        await a(FAIL_PWRITE, number=code)
+        assert (await a.attempt("os.pwrite(fd, b'unchecked', 0)")).errno == code
+        assert os.strerror(code) in job.breaks.pop() and not job.failures
 
 
 async def main(directory, case):

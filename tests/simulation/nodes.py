@@ -52,6 +52,7 @@ class Machine:
     name: str
     sick_with: str = ""
     sick_until_s: float = 0.0
+    filled_until_s: float = 0.0  # a `tight` disk is full only while a job's files are on it
 
     def has(self, *sicknesses: str) -> bool:
         """Its proxy's check finds `disk`, `hung` and `fork`, but not `faults`, `crashes` and `slow`."""
@@ -59,7 +60,7 @@ class Machine:
 
     async def run(self, *, is_thorough: bool) -> Ailment | None:
         await self.use_disk()
-        if self.has("disk"):
+        if self.has("disk") or self.kernel.now_s < self.filled_until_s:
             return Ailment("disk", "its disk is full")
         return Ailment("fork", "it cannot start a process") if is_thorough and self.has("fork") else None
 

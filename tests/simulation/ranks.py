@@ -133,7 +133,9 @@ class HostedLaunch:
         is_script = number not in self.inboxes
         if number == 0 and rank.steps == self._fails_at:
             return self.end_rank(number, 1)
-        if computed and self.node.machine.has("crashes", "disk"):
+        if computed and self.node.machine.has("tight"):
+            self.node.machine.filled_until_s = self._kernel.now_s + 5
+        if computed and self.node.machine.has("crashes", "disk", "tight"):
             return self.end_rank(number, -signal.SIGBUS)
         if rank.steps == (SCRIPT_STEPS if is_script else self._needed):
             return self.end_rank(number, 0)

@@ -1,10 +1,16 @@
+import asyncio
+import contextlib
 import random
+import threading
 
 import msgspec
 import pytest
 
+from tests.stub_ranks.rig import describe_stubs
 from tests.support.agent_rig import RUN, Rig
 from towline.protocol.base import Refusal
+from towline.protocol.deployment import Timing
+from towline.site import agent
 from towline.site.pilot import Pilot
 from towline.site.saved_state import (
     SavedState,
@@ -60,3 +66,19 @@ def test_damage_to_the_first_releases_file_is_refused_or_harmless(memory):
 def test_a_standby_never_lowers_what_it_has_seen(memory):
     merged = merge_saved_states(SavedState(highest_term=9, highest_epochs={"1": 4, "2": 1}), memory)
     assert (merged.highest_term, merged.highest_epochs, merged.pilots) == (9, {"1": 4, "2": 1}, memory.pilots)
+
+
+async def test_a_hung_disk_fails_the_agents_saves_until_it_answers(tmp_path, monkeypatch):
+    home = describe_stubs(tmp_path, {"a": 1, "b": 1}, 4, 1, Timing(lease_s=1.0))
+    answers, written = threading.Event(), []
+    monkeypatch.setattr(agent, "write_saved_state", lambda _, saved: answers.wait(30) and written.append(saved))
+    save = agent.Agent(home, "a", 0)._save
+    for term in (1, 2):
+        with pytest.raises(OSError, match="has not answered"):
+            await save(SavedState(highest_term=term))
+    answers.set()
+    while len(written) < 2:
+        await asyncio.sleep(0.01)
+        with contextlib.suppress(OSError):
+            await save(SavedState(highest_term=3))
+    assert [each.highest_term for each in written[:2]] == [1, 3]

@@ -48,6 +48,7 @@ class Agent:
         self._file = home.resolve(config.agents[index].path) / "agent.json"
         self._saved_state, self._stamp = load_saved_state(self._file), secrets.token_hex(8)
         self._writing = asyncio.Lock()
+        self._overdue_write: asyncio.Task[None] | None = None
         self._acting: ActingAgent | None = None
         self._peers: dict[int, Channel] = {}
         timing = home.deployment.timing
@@ -173,7 +174,14 @@ class Agent:
     async def _save(self, saved: SavedState, stamp: str = "") -> None:
         self._saved_state, self._stamp = saved, stamp or secrets.token_hex(8)
         async with self._writing:
-            await asyncio.to_thread(write_saved_state, self._file, saved)
+            limit_s = self._network.deployment.timing.lease_s
+            if not self._overdue_write or self._overdue_write.done():
+                write = asyncio.create_task(asyncio.to_thread(write_saved_state, self._file, saved))
+                await asyncio.wait([write], timeout=limit_s)
+                if write.done():
+                    return write.result()
+                self._overdue_write = write  # no other may begin, since this one could still replace its file
+            raise OSError(f"the disk of {self._file} has not answered for {limit_s:g} s")
 
     async def _serve(self, link: Link) -> None:
         if link.peer.site != self._site or link.peer.role not in ("proxy", "agent"):

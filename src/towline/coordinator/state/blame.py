@@ -9,7 +9,7 @@ Strikes are known only to this leader. Rests are stored.
 """
 
 import math
-from collections import deque
+from collections import Counter, deque
 from dataclasses import dataclass
 
 from towline.coordinator.state.context import Context, Transition
@@ -46,6 +46,7 @@ class Blame:
         self._struck_s: dict[Place, float] = {}  # when the newest came
         self._ends: dict[Program, deque[_Run]] = {}
         self._running: dict[Program, dict[JobId, Job]] = {}
+        self._sick_under: dict[JobId, deque[Place]] = {}  # the nodes that were sick as each job failed there
         self._reviewed_s = context.now_s
 
     def testify(self, job: Job, event: events.RanksGone) -> None:
@@ -57,6 +58,8 @@ class Blame:
         if blamed not in sick.idled and not sick.ails(blamed):
             self._note_strike(job, blamed)
         event.sickness = sick.idled.get(blamed, "")
+        if event.sickness:
+            self._sick_under.setdefault(job.id, deque(maxlen=MOST_STRIKES)).append(blamed)
         tried = {*job.struck_places, *job.incarnation.places}
         has_other_nodes = sick.has_other_nodes(blamed[0], [host for site, host in tried if site == blamed[0]])
         event.can_go_elsewhere = has_other_nodes or sick.has_other_site(job, {site for site, _ in tried})
@@ -72,8 +75,15 @@ class Blame:
             if running.pop(job.id, None) and not running:
                 del self._running[program]
             assert job.incarnation
-            if job.struck_places and job.struck_places[-1] in job.incarnation.places and event.can_go_elsewhere:
+            shunned = {*job.struck_places[-1:], *self._sick_again(job)}
+            if not shunned.isdisjoint(job.incarnation.places) and event.can_go_elsewhere:
                 self._steer_away(job, event)
+        if job.outcome:
+            self._sick_under.pop(job.id, None)
+
+    def _sick_again(self, job: Job) -> list[Place]:
+        """Nodes that were well again and then fell sick under it once more, as one does whose disk is nearly full."""
+        return [place for place, count in Counter(self._sick_under.get(job.id, ())).items() if count > 1]
 
     def note_running(self, job: Job) -> None:
         self._running.setdefault(self.program_of(job), {})[job.id] = job
@@ -106,12 +116,12 @@ class Blame:
         """
         timing, spec = self._context.timing, self._context.tables.specs[job.id]
         hosts: dict[str, list[str]] = {}
-        for site, host in job.struck_places:
+        for site, host in (*job.struck_places, *self._sick_again(job)):
             hosts.setdefault(site, []).append(host)
         strikes = len(job.struck_places)
-        is_repeated = job.struck_places.count(job.struck_places[-1]) > 1
+        is_repeated = strikes > 1 and job.struck_places.count(job.struck_places[-1]) > 1
         waits = is_repeated if event.must_leave_site else strikes > 1 or 0 < spec.retries == job.retries_used
-        waits &= not event.sickness
+        waits = bool(self._sick_again(job)) if event.sickness else waits
         wait_s = doubled(timing.patience_s, max(strikes - 2, 0), timing.longest_node_rest_s) if waits else 0.0
         self._context.tell(JobAvoids(job=job.id, hosts=hosts, wait_s=wait_s, leaves_sites=event.must_leave_site))
 

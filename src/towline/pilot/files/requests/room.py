@@ -1,6 +1,7 @@
 """Gives a process the room on the node's disk that it would have without Towline, which keeps files for a while."""
 
 import errno
+import os
 import shutil
 
 from towline.pilot.files.coherence.unlinked import Unlinked
@@ -27,14 +28,23 @@ class Room:
     async def _on_full(self, request: Request) -> int | None:
         """A program may not check its writes, and would complete with less than on the submitter's disk.
 
-        So the job fails, unless the call only asks for room, which `detail` says.
+        So the job fails on a full disk, and restarts after any other error of the disk's, which `start` gives. A call
+        that only asks for room, as `detail` says, just gets its error.
         """
+        code = request.start or errno.ENOSPC
         if await self._unlinked.free_now():
             return None
         took_room = [await frozen.yield_room(self._unlinked.files()) for frozen in self._cuts.frozen[:]]
         if any(took_room):
             await self._unlinked.free_now()
             return None
-        if not request.detail and shutil.disk_usage(self._replica.root).free < _FULL_BELOW_BYTES:
-            self._cuts.on_error(CannotFollow(disk_is_full(self._replica.root)))
+        if not request.detail:
+            self._report(code)
         return -errno.ENOSPC  # the process tries once more
+
+    def _report(self, code: int) -> None:
+        root = self._replica.root
+        if code == errno.ENOSPC and shutil.disk_usage(root).free < _FULL_BELOW_BYTES:
+            self._cuts.on_error(CannotFollow(disk_is_full(root)))
+        else:
+            self._cuts.context.break_off(f"a write to the disk of {root} failed: {os.strerror(code)}")
