@@ -1,8 +1,12 @@
 """What workflow tools are told of their jobs, with a scripted coordinator."""
 
+import base64
 import fcntl
+import json
 import os
+import subprocess
 import threading
+import zlib
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
@@ -13,7 +17,7 @@ from towline.batch.reports import row_of
 from towline.client.workflows.commands import COMMANDS
 from towline.client.workflows.ledger import Entry
 from towline.client.workflows.queue import Queue
-from towline.client.workflows.tools import needs_of
+from towline.client.workflows.tools import needs_of, with_members_apart
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import IncarnationStatus, JobSpec, JobStatus, Program
 
@@ -288,3 +292,20 @@ def test_sacct_does_not_pass_over_a_step_that_it_is_asked_about(tmp_path):
     (world := World(tmp_path)).add("running")
     with pytest.raises(Refusal, match=r"its step 1\.0"):
         world("sacct -j 1.0 -o ExitCode")
+
+
+def test_snakemake_finds_each_member_by_its_raw_id(world):
+    for member, state in enumerate(("completed", "failed"), 1):
+        entry = world.queue.ledger.get(world.add(state, has_all_inputs=True).id)
+        entry.row |= {"JobId": f"1_{member}", "ArrayJobId": "1", "ArrayTaskId": str(member)}
+        world.queue.ledger.save(entry)
+    assert world("sacct -XnP -j 1 -o JobIdRaw,State") == "1_1|COMPLETED 1_2|FAILED"
+
+
+@pytest.mark.parametrize("member", "12")
+def test_each_member_of_snakemakes_array_runs_only_its_own_job(member):
+    call = "echo -m snakemake --snakefile rules --target-jobs "
+    others = base64.b64encode(json.dumps({"2": zlib.compress(f"{call}2".encode()).hex()}).encode()).decode()
+    script = with_members_apart(f"#!/bin/sh\n{call}1 --slurm-jobstep-array-execs={others}\n")
+    said = subprocess.check_output(["/bin/sh", "-c", script], env={"SLURM_ARRAY_TASK_ID": member}, text=True)
+    assert f"echo {said}" == f"{call}{member}\n"

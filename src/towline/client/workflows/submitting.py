@@ -13,7 +13,7 @@ from towline.batch.next_jobs import wrapped
 from towline.batch.request import Request, take_options
 from towline.client.batch_jobs import SbatchJob, literal
 from towline.client.members import Member, expand
-from towline.client.workflows.tools import Needs, needs_of
+from towline.client.workflows.tools import Needs, needs_of, with_members_apart
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import Deployment
 
@@ -50,7 +50,7 @@ def read_call(words: Sequence[str], own_options: Sequence[str], deployment: Depl
     request, _ = sbatch_options(options, read_directives(name, list(directives_in(text)), "slurm", os.environ, given))
     with tempfile.TemporaryDirectory(prefix="towline-script-") as spool:
         if not (operands and name != _STDIN and (script := Path(_absolute(name))).is_file()):
-            (script := Path(spool, os.path.basename(name))).write_bytes(os.fsencode(text))
+            (script := Path(spool, os.path.basename(name))).write_bytes(os.fsencode(with_members_apart(text)))
         needs = needs_of(text, script, start := Path(_absolute(request.directory)))
         options += ["--chdir=.", *_files_from(request, start, needs.directory)]
         own = [*own_options, *(f"--bring={literal(path)}" for path in needs.bring)]

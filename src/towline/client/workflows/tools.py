@@ -1,12 +1,15 @@
 """What the jobs of Cylc and Snakemake need besides their directories. Each tool is known by its script."""
 
+import base64
 import contextlib
 import itertools
+import json
 import os
 import re
 import shlex
 import shutil
 import time
+import zlib
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -19,6 +22,7 @@ CYLC_PYTHON_VARIABLE = "TOWLINE_CYLC_PYTHON"  # `cylc_runner` sets it
 CYLC_STATUS_FILES = "log/job/*/*/*/job.status"
 _CYLC_MARK = "\n# ++++ THIS IS A CYLC JOB SCRIPT ++++\n"
 _SNAKEMAKE_CALL = re.compile(r" -m snakemake (--snakefile .*)")
+_SNAKEMAKE_ARRAY = re.compile(r"\s+--slurm-jobstep-array-execs[=\s]'?([\w+/=]+)'?")
 _STARTED, _SUCCEEDED, _MESSAGE = b"CYLC_JOB_INIT_TIME=", b"CYLC_JOB_EXIT=SUCCEEDED", b"CYLC_MESSAGE="
 
 
@@ -86,6 +90,23 @@ def _for_snakemake(words: list[str], start: Path) -> Needs:
         writes=[path for path in written if os.path.isdir(path) and not _is_within(Path(path), start)],
         has_all_inputs=True,
     )
+
+
+def with_members_apart(text: str) -> str:
+    """Lets each member of Snakemake's array run its own job. Other scripts stay as they are.
+
+    Snakemake would run that within the first member's job, which then waits for the first member's output.
+    """
+    if not (_SNAKEMAKE_CALL.search(text) and (array := _SNAKEMAKE_ARRAY.search(text))):
+        return text
+    try:
+        packed = dict(json.loads(base64.b64decode(array[1])))
+        calls = {int(member): os.fsdecode(zlib.decompress(bytes.fromhex(call))) for member, call in packed.items()}
+    except (ValueError, TypeError, zlib.error):
+        raise Refusal("this array of Snakemake's is of an unknown form. Leave out --slurm-array-jobs") from None
+    head, _, first = text.replace(array[0], "").partition("\n")
+    branches = "".join(f"{member})\n{call}\n;;\n" for member, call in (*calls.items(), ("*", first)))
+    return f"{head}\ncase $SLURM_ARRAY_TASK_ID in\n{branches}esac\n"
 
 
 def _is_within(path: Path, top: Path) -> bool:
