@@ -1,17 +1,17 @@
 # A branch that ignores its changed file completes with its parent's result, if the script copies that file
 
-**Open.** `tests/known_issues/cases/copy-of-branch-file-passes-for-a-read/` shows it.
+Found by a model trying what the journal admits. The model reads its namelist only at its start, and the script archives it with `cp` at the end. The user branches with another namelist.
 
-Kind: wrong answer
-Rank: 2
-Area: Ensembles
-Promise: ensembles.md, that a member fails if it "ends without having read a changed file". That page admits that a `cp` counts.
-Trigger: The model reads its namelist only at its start, and the script archives it with `cp` at the end. The user branches with another namelist.
-Expected: The member fails.
-Got: It completes with the parent's value, beside an archived namelist that has its own.
-Cause: Any process's read ends the check. Counting only an MPI program's would fail scripts that copy the file to the name that the model reads. Following the copies was not tried.
-Repeats: 2 of 2
-Control: Without the `cp`, the member fails.
-Avoid: Branch only with files that the model reads again as it runs, and check that two members' results differ.
-Made by: no fix
-Found by: a model trying what the journal admits
+**How it showed.** It completes with the parent's value, beside an archived namelist that has its own.
+
+**Cause,** as the code then stood. Any process's read ended the check.
+
+**Fix.** The proxy looks at the process that asks for the content (`pilot/files/replica/copiers.py`). If that is `cp`, `install`, `tar` or a compressor, and writes only to the job's files, these become copies. The file's readers then go on asking, and a read of a copy on any node counts too. Checkpoints keep the copies.
+
+In doubt a read counts, so that no sound member fails: if the copy is removed, copied again or leaves the job, if a static program runs, or if the job submits a next leg. `cat`, `rsync` and a script's own code count as readers.
+
+**Test.** `test_a_copy_of_a_changed_file_counts_only_if_it_is_read` in `tests/end_to_end/test_branch.py`.
+
+**Cost.** Each read of such a copier asks the proxy.
+
+**For users.** A branch now fails if its changed file is only copied or archived: check that your earlier members' results differ.

@@ -171,3 +171,27 @@ def test_a_log_that_was_put_shows_no_success_even_after_a_restart(client, spin_u
     client.hold([job]), client.put(job, "go"), client.release([job])
     [status] = client.wait([job], 600)
     assert problem in (status.reason or "") if problem else status.state == "completed", status.reason
+
+
+def test_a_copy_of_a_changed_file_counts_only_if_it_is_read(client, spin_up, tmp_path):
+    unread = [
+        "srun true; cp -p nml used; srun true",
+        "tar cf a.tar nml",
+        "tar czf a.tgz nml",
+        "gzip -k nml",
+        "gzip -c nml >used; cp nml b",
+    ]
+    read = ["cp nml used; srun cat nml", "cp nml in; srun sh -c '[ $PMI_RANK != 3 ] || cat in'", "gzip -c nml | zcat"]
+    read += ["cp nml in; cat in; rm in", "tar czf a.tgz nml; tar xzOf a.tgz", "cp nml late", "cp nml a; cp a b; cat b"]
+    for number, way in enumerate(ways := unread + read):
+        (tmp_path / f"in/way{number}").write_text(f"{way}\n")
+    (tmp_path / "in/nml").write_text("{member}\n"), (tmp_path / "in/late").touch()
+    rest = "touch did; until [ -e end ]; do sleep 0.1; done; cat late"
+    (tmp_path / "in/job").write_text(f"#!/bin/sh\n#SBATCH -n 4\n{GATE}; . ./way; if [ -s late ]; then {rest}; fi\n")
+    members = client.branch(spin_up("job"), array=range(len(ways)), templates="nml", files=["go", "way{member}:way"])
+    late = members[ways.index("cp nml late")]
+    wait_until(lambda: "did" in [each.name for each in client.ls(late)], 600)
+    client.hold([late]), (tmp_path / "in/end").touch(), client.put(late, "end"), client.release([late])
+    for way, job in zip(ways, client.wait(members, 600), strict=True):
+        assert (job.reason or "").startswith("it never read its changed nml,") == (way in unread), way
+        assert job.state == ("failed" if way in unread else "completed"), way

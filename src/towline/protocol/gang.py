@@ -254,7 +254,9 @@ class PlaceFiles(Message):
 
 
 class ListUnread(Message):
-    """-> list[int]: those of `Snapshot.unread` that no process of the node has read."""
+    """-> dict[int, bytes]: as `Snapshot.unread`, by what the node's processes have done."""
+
+    known: dict[int, bytes] = {}  # the lead's
 
 
 class CheckHandlers(Message):

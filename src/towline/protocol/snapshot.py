@@ -62,7 +62,9 @@ class Snapshot(Record):
     # The paths in `files` that a process has open or mapped. Earlier releases did not say.
     in_use: list[bytes] | None = None
     read_back: list[bytes] = []  # of an output with deliveries: the paths of what the job made, and then read
-    unread: dict[int, bytes] = {}  # of a branch's changed files, those that nobody has read: their paths, by file id
+    # Of a branch's changed files, those that nobody has read: their paths, by file id. A copy or an archive of some has
+    # its id negated, and their paths joined by zero bytes.
+    unread: dict[int, bytes] = {}
     # The paths in `files` at which a put or a branch has laid something, each with the time that it got. Newest last.
     put: dict[bytes, int] = {}
     put_logs: dict[int, str] = {}  # of such files, those that may hold the success text: a description, by file id

@@ -11,9 +11,13 @@ async def _unread_files(nodes: Gang) -> dict[int, bytes]:
     """As in `Snapshot.unread`. The first node keeps the result, so the others are asked only while some are left."""
     if not nodes.launch.spec.branchings or not (paths := nodes.own.files.unread.paths):
         return {}
-    for answer in await nodes.ask_all(ListUnread(), list[int]):
-        for file_id in paths.keys() - answer:
-            del paths[file_id]
+    own = nodes.own.files.unread
+    for _ in range(2):  # a copy that one node has made may have been read on another
+        for answer in await nodes.ask_all(ListUnread(known=(known := dict(paths))), dict[int, bytes]):
+            own.add_copies(answer)
+            own.forget(b"\0".join(path for key, path in paths.items() if key > 0 and key not in answer))
+        if paths.items() <= known.items():
+            break
     return dict(paths)
 
 
@@ -25,7 +29,11 @@ async def note_unread_files(nodes: Gang) -> dict[int, bytes]:
 
 
 async def check_files_were_read(nodes: Gang) -> Failure | None:
-    if not (paths := await _unread_files(nodes)):
+    paths = await _unread_files(nodes)
+    if paths and nodes.own.desk.state.calls:  # the next leg may read a copy
+        copied = {name for key, names in paths.items() if key < 0 for name in names.split(b"\0")}
+        paths = {key: path for key, path in paths.items() if key > 0 and path not in copied}
+    if not paths:
         return None
     text = (
         f"it never read its changed {_named(paths)}, so the change had no effect: what a program has read before the"
@@ -35,5 +43,6 @@ async def check_files_were_read(nodes: Gang) -> Failure | None:
 
 
 def _named(paths: dict[int, bytes]) -> str:
+    paths = {key: path for key, path in paths.items() if key > 0}
     names = [path.decode(errors="backslashreplace") for path in sorted(paths.values())[:_MOST_NAMED]]
     return ", ".join(names) + f" and {len(paths) - len(names):,} more" * (len(paths) > len(names))

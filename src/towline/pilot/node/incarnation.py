@@ -274,6 +274,7 @@ class NodeIncarnation:
             case _ if isinstance(request, delivery.NodeRequest):
                 return await self.files.dropping.answer(request)
             case gang.ListUnread():
+                self.files.unread.add_copies(request.known)
                 return self.files.unread.remaining()
             case gang.ListReads():
                 return self.files.input_reads_ns(request.put)

@@ -78,6 +78,7 @@ class Replica:
         self.fault: CannotFollow | None = None  # that the disk may not show, and for which no cut may count
         self.mapped_elsewhere: set[int] = set()
         # For `audit.py`:
+        self.always_asked_for: set[int] = set()  # by their readers, even once they are here. See `unread.py`
         self.always_audited: set[int] = set()
         self.renamed: set[int] | None = None  # while an audit runs
         self.has_raw_users = self.has_raw_removals = False
@@ -468,7 +469,14 @@ class Replica:
             missing.clear(self.model.inodes[file_id].size)
         if not missing:
             self.missing.pop(file_id, None)
-            self.entry(file_id).flags &= ~STALE
+            if file_id not in self.always_asked_for:
+                self.entry(file_id).flags &= ~STALE
+
+    def stop_asking_for(self, file_id: int) -> None:
+        if file_id in self.always_asked_for:
+            self.always_asked_for.remove(file_id)
+            if file_id not in self.missing and self.is_file(file_id) and self.is_laid(file_id):
+                self.entry(file_id).flags &= ~STALE
 
     def mark_present(self, file_id: int, ranges: Iterable[tuple[int, int]]) -> None:
         for start, end in ranges:

@@ -45,7 +45,7 @@ class ContentRequests:
         self._header, self._evicting = replica.file_table.header, Evicting(replica)
         self.handlers: Handlers = {
             Kind.RECALL: lambda request: claims.recall(request.file_id),
-            Kind.FETCH: lambda request: self._fetch(request.file_id, request.start, request.end),
+            Kind.FETCH: lambda request: self._fetch(request.file_id, request.start, request.end, request.thread),
             Kind.PRESERVE: self._before_overwriting,
             Kind.MAP: lambda request: self._keep_current(request.file_id),
             Kind.EXECUTE: self._execute,
@@ -91,13 +91,13 @@ class ContentRequests:
         await self._prepare_to_execute(request.real_path, request.thread, preloaded=bool(request.detail))
         return int(self._header.epoch)
 
-    async def _fetch(self, file_id: int, start: int, end: int) -> int:
+    async def _fetch(self, file_id: int, start: int, end: int, thread: int) -> int:
         with self._replica.pinned(file_id):
-            self._content.unread.note_asked_for(file_id)
+            await self._content.unread.note_reader(file_id, thread)
             await self._content.bring(file_id, start, end)
             await self._evicting.note_fetched(file_id)
             entry = self._replica.entry(file_id)
-            if missing := self._replica.missing.get(file_id):
+            if (missing := self._replica.missing.get(file_id)) and file_id not in self._replica.always_asked_for:
                 entry.show_present(*missing.gap_at(start))
             return int(entry.version)
 
@@ -156,6 +156,7 @@ class ContentRequests:
             if not is_script:
                 break
         if not preloaded:
+            self._content.unread.has_unseen_readers = True
             await self._replica.deferred.bring_all()
         if not preloaded and (self._replica.missing or self._claims.any_foreign):
             for file_id in list(self._replica.model.inodes):
