@@ -5,6 +5,7 @@ import errno
 import os
 import subprocess
 import tempfile
+import threading
 from types import SimpleNamespace
 
 import pytest
@@ -12,6 +13,7 @@ import pytest
 from tests.pilot.test_steps import outcome
 from towline.host.tasks import cancel_all
 from towline.pilot.directories import NodeDirectories
+from towline.pilot.files.replica.disk import read_at
 from towline.pilot.node.health import Health, MachineChecks
 from towline.pilot.proxy.proxy import Proxy
 from towline.pilot.software.cache import MOST_IDLE, SoftwareCache, bundle_name
@@ -80,3 +82,21 @@ async def test_a_node_whose_disk_is_full_drops_idle_software_and_checks_again(tm
     proxy._note_ailment(Ailment("disk", "it is full"))
     await doubted.wait()
     assert not (tmp_path / bundle_name("0")).exists()
+
+
+async def test_one_file_that_hangs_makes_the_node_sick_though_new_files_work(tmp_path, monkeypatch):
+    has_begun, is_freed = threading.Event(), threading.Event()
+    monkeypatch.setattr(os, "preadv", lambda _, parts, __: has_begun.set() or (is_freed.wait() and len(parts[0])))
+    health, told = Health(MachineChecks(lambda: [tmp_path]), None, Timing(lease_s=0.4)), asyncio.Queue()
+    health.on_change = told.put_nowait
+    with open(tmp_path / "history.nc", "w") as file:
+        reading = asyncio.create_task(read_at(file.fileno(), memoryview(bytearray(1 << 20)), 0))
+        await asyncio.to_thread(has_begun.wait)
+    watching = asyncio.create_task(health._watch_machine())
+    try:
+        assert (await asyncio.wait_for(told.get(), 30)).kind == "hung"
+    finally:
+        is_freed.set()
+    await reading
+    assert await told.get() is None
+    await cancel_all([watching])

@@ -15,6 +15,7 @@ from typing import Protocol
 
 from towline.host.tasks import Wakeup, together
 from towline.host.threads import ThreadPool
+from towline.pilot.files.replica.disk import await_transfers
 from towline.protocol.deployment import Timing
 from towline.protocol.site import Ailment
 from towline.store.client import StoreClient
@@ -40,6 +41,7 @@ class MachineChecks:
         return await asyncio.get_running_loop().run_in_executor(self._thread, self._check, is_thorough)
 
     def _check(self, is_thorough: bool) -> Ailment | None:
+        await_transfers()
         try:
             for directory in self._directories():
                 _try_disk(directory)

@@ -9,6 +9,7 @@ import os
 import shutil
 import signal
 import stat
+import threading
 from collections.abc import Callable
 from ctypes import c_char_p, c_int, c_int64, c_void_p
 from pathlib import Path
@@ -28,6 +29,7 @@ _MOST_RESERVED_BYTES = 256 << 20
 
 _T = TypeVar("_T")
 _Transfer = Callable[[int, list[memoryview], int], int]
+_under_way: set[threading.Event] = set()  # one for each transfer that a thread has begun. It is set at the end
 
 
 @functools.cache
@@ -137,7 +139,16 @@ async def _transfer_aside(call: _Transfer, fd: int, buffer: memoryview, offset: 
 
 
 def _transfer_and_close(call: _Transfer, fd: int, buffer: memoryview, offset: int) -> None:
+    _under_way.add(has_ended := threading.Event())
     try:
         _transfer(call, fd, buffer, offset)
     finally:
+        _under_way.remove(has_ended)
+        has_ended.set()
         os.close(fd)
+
+
+def await_transfers() -> None:
+    """Blocks until those that are under way now have ended. One file may hang on a disk where all others work."""
+    for has_ended in _under_way.copy():
+        has_ended.wait()
