@@ -2,14 +2,29 @@
 
 import re
 import shutil
+import time
 
 import pytest
 
+from tests.support.lab import wait_until
 from tests.support.scenario import PROGRAMS, stock_run
+from towline.client import Client
+from towline.protocol.jobs import ENDED
 
 
 def energies(stdout):
     return [float(number) for number in re.findall(r"Total SCF energy = +(\S+)", stdout)]
+
+
+def follow_to_end(lab, job):
+    """Its pace is that of thousands of round trips, and so the machine's. It must only go on printing."""
+    with Client(lab.home) as client:
+
+        def printed():
+            return None if client.status(job.id).state in ENDED else len(b"".join(client.logs(job.id)))
+
+        while (before := printed()) is not None:
+            wait_until(lambda: time.sleep(1) or printed() != before, 200, "more output")
 
 
 def assert_spanned_and_resumed(status):
@@ -24,6 +39,7 @@ def test_nwchem(lab, submit, tmp_path):
     command = ["nwchem.mpich", "water.nw"]
     job = submit(3, command)
     job.suffer(lab.kill, lab.preempt, lab.expire)
+    follow_to_end(lab, job)
     status, stdout, _ = job.finish(tmp_path / "out")
     expected = energies(stock_run(tmp_path / "in", 1, command)[0])
     assert len(expected) == 1
