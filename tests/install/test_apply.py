@@ -3,12 +3,13 @@
 import contextlib
 import random
 import shlex
+import shutil
 import socket
 import sys
 
 import pytest
 
-from tests.support.command import Command
+from tests.support.command import TOWLINE, Command
 from tests.support.local_sites import LocalSites
 from towline import admin
 from towline.admin import rollout, visit
@@ -157,6 +158,38 @@ def test_a_site_that_is_gone_can_be_removed_and_the_only_store_moves_only_with_i
     at_site("up", "--resume")
     assert apply(sites) == {"a": "restarted"}
     assert sites.towline("logs", 1).stdout == "result\n"
+
+
+def test_a_site_that_is_down_is_started_to_save_the_jobs_or_else_the_edit_is_refused(start):
+    sites = start("ab")
+    sites.start_jobs("a")
+    work = sites.work_so_far()
+    supervisor.stop(home := sites.home("b"))
+    with sites.editing() as settings:
+        settings["sites"]["a"]["agents"][0]["address"] = sites.address()
+    with pytest.raises(Refusal, match=r"(?s)storage at b is out of reach.*--no-hold"):
+        apply(sites)  # nothing is installed, so b lacks the command that starts it
+    (home.path / "towline").unlink()
+    (home.path / "towline").symlink_to(TOWLINE)
+    apply(sites)
+    sites.finish_jobs(work)
+
+
+def test_a_failed_store_keeps_its_site_from_restarting_and_no_other_daemon_from_starting(start):
+    sites = start("ab")
+    supervisor.stop(home := sites.home("b"))
+    shutil.rmtree(folder := home.resolve("state/b/store"))
+    folder.symlink_to(folder)  # each call below it fails
+    assert "store-b-0 did not start" in Command(home.path, sites.towline.cwd)("up", status=1).stderr
+    assert all((pids := sites.pids()).values())
+    with sites.editing() as settings:
+        settings["sites"]["b"]["node_limit"] = 2
+    with pytest.raises(Refusal, match="give the store a new `path`"):
+        apply(sites)
+    assert sites.pids() == pids
+    with sites.editing() as settings:
+        new_store(sites, settings)
+    assert apply(sites)["b"] == "restarted"
 
 
 def test_the_coordinator_runs_on_while_a_sites_daemons_are_queued(start):

@@ -122,6 +122,7 @@ class _Site:
             given_up = inspecting.stores_given_up(home, self.name, before, after)
             found.file, found.has_coordinator = running[0].read_bytes(), self.name in coordinating_sites(before)
             found.is_running = inspecting.is_running(home, self.name, before)
+            found.failed_store = inspecting.failed_store(home, self.name, before, after)
             found.leaves_data, found.can_go_back = any(given_up.values()), all(given_up.values())
         return found
 

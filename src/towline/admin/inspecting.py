@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import threading
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -20,7 +21,7 @@ from towline.protocol.base import Refusal
 from towline.protocol.deployment import Deployment, StoreConfig
 from towline.store.server.index import INDEX_FILE
 
-_SSH_WITHIN_S = 30.0
+_SSH_WITHIN_S = _DISK_WITHIN_S = 30.0
 
 
 def running_file(home: Home, site: str) -> tuple[Path, Deployment] | None:
@@ -56,6 +57,31 @@ def obstacles(home: Home, site: str, before: Deployment, after: Deployment) -> I
         nearest = next(filter(os.path.lexists, (folder := home.resolve(store.path), *folder.parents)))
         if store not in _stores(before, site) and not (nearest.is_dir() and os.access(nearest, os.W_OK)):
             yield f"a store cannot be kept in {folder}, since {nearest} is not a folder that this account can write"
+
+
+def failed_store(home: Home, site: str, before: Deployment, after: Deployment) -> str:
+    """Says which store is to stay in a folder that gives errors, if any is. Its server would not start again."""
+    kept = {each.path for each in _stores(after, site)}
+    for store in _stores(before, site):
+        folder = home.resolve(store.path)
+        if store.path in kept and sockets.is_local(store.address) and (error := _error_of(folder)):
+            return f"the store at {site} cannot use {folder}: {error}"
+    return ""
+
+
+def _error_of(folder: Path) -> str:
+    found: list[str] = []
+
+    def look() -> None:
+        try:
+            os.listdir(folder)
+            found.append("" if os.access(folder, os.W_OK) else "it cannot be written")
+        except OSError as error:
+            found.append("" if isinstance(error, FileNotFoundError) else str(error.strerror))
+
+    (thread := threading.Thread(target=look, daemon=True)).start()
+    thread.join(_DISK_WITHIN_S)
+    return found[0] if found else "it does not answer"
 
 
 def stores_given_up(home: Home, site: str, before: Deployment, after: Deployment) -> dict[str, bool]:

@@ -31,6 +31,22 @@ def write_paused(home: Home, paused: Paused) -> None:
     replace_file(home.path / _FILE, msgspec.json.encode(paused))
 
 
+def _unsaved(sites: list[str], cause: object) -> Refusal:
+    return Refusal(
+        f"the jobs at {', '.join(sites)} could not be saved: {cause}\n"
+        "With --no-hold the edit is applied anyway, and they go back to their newest checkpoints"
+    )
+
+
+def require_vacant(running: Home, sites: list[str], obstacle: str) -> None:
+    """For when that obstacle keeps any job from being saved."""
+    with Client(running.path) as client:
+        placed = (job for job in client.jobs(unended=True) if job.incarnations and job.state != "queued")
+        on_pilots = (job for job in placed if job.lead or job.exit_status is None)  # not one that only delivers
+        if any(job.incarnations[-1].sites.keys() & sites for job in on_pilots):
+            raise _unsaved(sites, obstacle)
+
+
 def vacate(home: Home, running: Home, sites: list[str], tell: Tell) -> None:
     """Saves and holds the jobs at those sites, and keeps others from starting there.
 
@@ -50,10 +66,7 @@ def vacate(home: Home, running: Home, sites: list[str], tell: Tell) -> None:
                 write_paused(home, paused)
                 client.hold([job.id for job in there], lambda job: tell(f"waiting for job {job.id}: {job.reason}"))
     except (Refusal, OSError) as error:
-        raise Refusal(
-            f"the jobs at {', '.join(sites)} could not be saved: {error}\n"
-            "With --no-hold the edit is applied anyway, and they go back to their newest checkpoints"
-        ) from None
+        raise _unsaved(sites, error) from None
 
 
 def resume(home: Home, running: Home) -> None:

@@ -39,6 +39,7 @@ class Inspected(Config):
     has_coordinator: bool = False
     leaves_data: bool = False  # the new file gives up a store whose data may still be there
     can_go_back: bool = True  # False if it gives up one that is gone, as after its folder was moved
+    failed_store: str = ""  # in words, if one that it is to keep would not start again
 
 
 class Survey(_Request):

@@ -10,6 +10,7 @@
 6. Once the service is whole, the jobs are released.
 """
 
+import contextlib
 import tempfile
 from collections.abc import Iterable
 from pathlib import Path
@@ -31,6 +32,7 @@ from towline.host.home import Home
 from towline.net.handshake import WIRE_VERSION
 from towline.protocol.base import Refusal
 from towline.protocol.levels import LEVEL
+from towline.protocol.providers import LocalConfig
 
 Outcome = Literal["unchanged", "started", "restarted", "upgraded", "removed", "not sent"]
 
@@ -102,6 +104,7 @@ class Rollout:
                 f"folder is beyond use, rename it. {IF_GONE}"
             )
         self._require_witnesses()
+        self._require_sound_stores()
         if losing:
             self._tell(f"checking that what is stored at {', '.join(sorted(losing))} has other copies")
             service.require_other_copies(self._earlier, sorted(losing))
@@ -120,6 +123,18 @@ class Rollout:
                 raise Refusal(
                     f"the coordinator would restart, and then wait for the store at {name}, which is out of reach. "
                     f"First start that, by hand or with `towline add-site {name}`, or take {name} out of the file"
+                )
+
+    def _require_sound_stores(self) -> None:
+        """A site that restarts needs its own. A lone coordinator that restarts waits for those of the others too."""
+        after = self._change.after
+        waiting = coordinating_sites(after) if len(after.coordinators) == 1 else set()
+        restarting = {name for name in self._running if not self._is_current(name)}
+        for name, found in self._found.items():
+            is_awaited = name in after.storage_sites[:MAX_SITES] and waiting & restarting and not self._health.silence
+            if found.failed_store and (name in restarting or is_awaited):
+                raise Refusal(
+                    f"{found.failed_store}. Mend that, or give the store a new `path`. Nothing has been changed"
                 )
 
     def run(self, *, hold: bool = True) -> None:
@@ -167,11 +182,55 @@ class Rollout:
 
     def _save_jobs(self) -> None:
         """An edit must still reach a service that is too far down to save anything."""
-        before, health = self._change.before, self._health
-        can_save = not health.silence and len(set(before.storage_sites) - health.without_store) >= before.copies
-        if can_save and (sites := [name for name in self._change.to_vacate if name not in health.without_agent]):
+        before = self._change.before
+        self._start_for_saving()
+        if self._health.silence:
+            if self._with_pilots_to_lose():
+                self._tell(f"no job can be saved, so any that runs goes back to a checkpoint: {self._health.silence}")
+        elif sites := [name for name in self._change.to_vacate if name not in self._health.without_agent]:
+            if len(set(before.storage_sites) - (absent := self._health.without_store)) < before.copies:
+                obstacle = f"the storage at {', '.join(sorted(absent))} is out of reach"
+                return paused.require_vacant(self._earlier, sites, obstacle)
             self._tell(f"saving and holding the jobs at {', '.join(sites)}")
             paused.vacate(self._home, self._earlier, sites, self._tell)
+
+    def _with_pilots_to_lose(self) -> set[str]:
+        """A queue's pilots outlast their site's daemons."""
+        local = {name for name, site in self._change.before.sites.items() if isinstance(site.provider, LocalConfig)}
+        return set(self._change.to_vacate) - local.intersection(self._found.keys() - self._running)
+
+    def _start_for_saving(self) -> None:
+        """Starts sites that are down with the file that they have, if jobs can be saved with them and not without."""
+        before, needed = self._change.before, self._with_pilots_to_lose()
+        unvisited = (
+            before.sites.keys() - self._visits.keys() - self._health.without_store if self._health.is_led else set()
+        )
+        running = self._running | unvisited
+        down = {
+            name
+            for name, found in self._found.items()
+            if name in before.sites.keys() - running and not is_in_batch(before, name)
+            if found.applied and found.can_go_back and not found.has_new_keys
+        }
+        is_needless = not needed or (self._can_save_with(running) and needed.isdisjoint(down))
+        if is_needless or not down or not self._can_save_with(running | down):
+            return
+        for name in filter(down.__contains__, self._order):
+            self._tell(f"{name}: starting it as it was, so that jobs can be saved")
+            with contextlib.suppress(Refusal):  # the edit may be just what it needs
+                self._visits[name].ask(Start())
+                self._found[name].is_running = True
+        if self._can_save_with(running | self._running):
+            self._health = service.await_sites(self._earlier, down & self._running)
+
+    @property
+    def _running(self) -> set[str]:
+        return {name for name, each in self._found.items() if each.is_running}
+
+    def _can_save_with(self, sites: set[str]) -> bool:
+        before = self._change.before
+        is_led = 2 * sum(each.site in sites for each in before.coordinators) > len(before.coordinators)
+        return is_led and len(sites.intersection(before.storage_sites)) >= before.copies
 
     def _needs_standby(self, name: str) -> bool:
         """Whether the site cannot be left to take the new file whenever its queue happens to start a job."""
@@ -264,12 +323,8 @@ class Rollout:
 
     def _hold_all_jobs(self) -> None:
         """An interrupted upgrade does so again if the sites still can, since the jobs may have been released."""
-        running = {name for name, each in self._found.items() if each.is_running}
-        before = self._change.before
-        can_save = len(running.intersection(before.storage_sites)) >= before.copies
-        is_led = 2 * sum(each.site in running for each in before.coordinators) > len(before.coordinators)
         releases = [(each.has_coordinator, each.applied.release) for each in self._found.values() if each.applied]
-        if releases and (not self._is_stopped or (can_save and is_led)):
+        if releases and (not self._is_stopped or self._can_save_with(self._running)):
             self._start_as_before()
             self._tell("saving and holding all jobs for the upgrade")
             upgrading.hold_jobs(self._home, self._earlier, max(releases)[1], self._tell)

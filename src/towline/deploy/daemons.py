@@ -32,7 +32,8 @@ def services_here(home: Home, sites: Sequence[str]) -> list[Service]:
 def start_services(home: Home, chosen: Sequence[Service], on_delay: Callable[[Service], object]) -> None:
     """Returns once each daemon listens, except agents, which may be standing by.
 
-    If one exits, all are stopped. One that is only slow, as after a power loss, is never stopped.
+    If one exits, all are stopped, unless the deployment can do without it. One that is only slow, as after a power
+    loss, is never stopped.
     """
     for service in chosen:
         try:
@@ -40,21 +41,32 @@ def start_services(home: Home, chosen: Sequence[Service], on_delay: Callable[[Se
         except OSError as error:
             raise Refusal(f"{service.name} cannot listen on {service.address}: {error.strerror}") from None
     with supervisor.log_file(home).open("a+", errors="replace") as supervisor_log:
-        starter, began_s = supervisor.start(home, chosen), now_s()
+        starter, began_s, lost = supervisor.start(home, chosen), now_s(), list[Service]()
         for service in [service for service in chosen if service.kind != "agent"]:
             is_late = False
             while not asyncio.run(sockets.listens(service.address, home.path)):
                 news = supervisor_log.read()
-                ended = next((each for each in chosen if supervisor.end_notice(each) in news), None)
+                lost += [each for each in chosen if supervisor.end_notice(each) in news]
+                ended = next((each for each in lost if not _has_peers(home, each)), None)
                 if ended or starter.poll() is not None:
                     starter.terminate()
                     raise Refusal(f"{(ended or service).name} did not start. {_last_words(home, ended or service)}")
+                if service in lost:
+                    break
                 if now_s() > began_s + _WAIT_LIMIT_S:
                     raise Refusal(f"{service.name} is still starting, and is left to. {_last_words(home, service)}")
                 if now_s() > began_s + _USUAL_START_S and not is_late:
                     is_late = True
                     on_delay(service)
                 time.sleep(0.05)
+    if lost:
+        raise Refusal(f"{lost[0].name} did not start. {_last_words(home, lost[0])}\nThe others were started without it")
+
+
+def _has_peers(home: Home, service: Service) -> bool:
+    """Whether it keeps data that others keep too. Its disk's failure must not take its host's other daemons away."""
+    has_disk = service.kind in ("store", "coordinator")
+    return has_disk and sum(each.kind == service.kind for each in services(home.deployment)) > 1
 
 
 def _last_words(home: Home, service: Service) -> str:
