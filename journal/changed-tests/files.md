@@ -24,3 +24,4 @@ A model that wrote none of the changes read each line that these tests lost or c
 
 `test_a_purge_of_an_unchanged_file_stops_the_next_cut` expected the job to fail, which was [the bug](../bugs/purge-by-age-takes-running-jobs-input.md). It still demands that the cut is refused, and now that the
 incarnation is broken off with the file's name, and that the job does not fail.
+The same goes for `rm` and `mv` in `test_a_change_of_names_from_outside`.

@@ -100,10 +100,12 @@ async def test_an_audit_that_is_cancelled_leaves_its_files_to_the_next(job, proc
     await expect_failure(job)
 
 
-@pytest.mark.parametrize("change, text", [("rm d/5", "removed"), ("touch d/x", "created"), ("mv e d/x", "was")])
+@pytest.mark.parametrize("change, text", [("rm d/5", "removed"), ("touch d/x", "created"), ("mv e d/x", "removed")])
 async def test_a_change_of_names_from_outside(job, process, change, text):
     subprocess.run(change, shell=True, cwd=job.spaces[0].cwd, check=True)
-    await expect_failure(job, text)
+    with pytest.raises(CannotCut, match=text):
+        await job.cut()
+    assert text in (job.breaks if text == "removed" else job.failures).pop()  # a loss is the node's fault
 
 
 async def test_a_change_among_more_than_the_kernel_can_list(job, process):
