@@ -1,18 +1,21 @@
-/* Tells the proxy when a rank's model begins, and when its script has waited for a child, which may be the model. */
+/* Tells the proxy when a rank's model begins, and when its script starts or has waited for what may be the model. */
 #include "model.h"
 #include "internal.h"
 #include <sys/socket.h>
 
-enum { CHILD_HAS_ENDED, MODEL_BEGINS };
+enum { CHILD_HAS_ENDED, MODEL_BEGINS, PROGRAM_BEGINS };
+enum { WORDS_BYTES = 1024 };
 int shim_is_model;
 
 /* Waits until pilot/node/mpi_start.py hangs up. Most jobs have no such socket. */
-static void announce(int32_t event) {
+static void announce(int32_t event, const char *words, size_t bytes) {
     int32_t news[] = {shim_rank(), event};
+    struct iovec parts[] = {{news, sizeof news}, {(void *)words, bytes}};
     shim_enter();
     int fd = shim_connect("mpi-start.sock", SOCK_SEQPACKET);
     if (fd >= 0) {
-        SYS(sendto, fd, news, sizeof news, MSG_NOSIGNAL);
+        struct msghdr message = {.msg_iov = parts, .msg_iovlen = 2};
+        SYS(sendmsg, fd, &message, MSG_NOSIGNAL);
         while (SYS(read, fd, news, 1) == -EINTR) continue;
         shim_close_fd(fd);
     }
@@ -20,10 +23,18 @@ static void announce(int32_t event) {
 }
 
 void shim_begin_model(void) {
-    announce(MODEL_BEGINS);
+    announce(MODEL_BEGINS, 0, 0);
     shim_is_model = 1;
 }
 
 void announce_child_end(void) {
-    if (!shim_is_model && shim_level() >= SINCE_SUCCESS_AFTER_START) announce(CHILD_HAS_ENDED);
+    if (!shim_is_model && shim_level() >= SINCE_SUCCESS_AFTER_START) announce(CHILD_HAS_ENDED, 0, 0);
+}
+
+/* A command that does not fit is sent without its words. */
+void announce_program(char **argv) {
+    if (shim_rank() || shim_level() < SINCE_SERIAL_LEGS) return;
+    char words[WORDS_BYTES], *end = words;
+    for (; *argv && end + strlen(*argv) < words + sizeof words; argv++) end = stpcpy(end, *argv) + 1;
+    announce(PROGRAM_BEGINS, words, *argv ? 0 : end - words);
 }

@@ -1,5 +1,6 @@
 /* Start-up, and the services of shim.h. */
 #include "internal.h"
+#include "model.h"
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
@@ -170,4 +171,5 @@ __attribute__((constructor)) static void set_up(int argc, char **argv, char **en
     /* Last: each layer above first joins this node, and only then says how to join the next one. A process that was
      * saved in between would never do that. Until now the proxy's signal is ignored, and the proxy repeats it. */
     set_up_parking();
+    announce_program(argv);
 }

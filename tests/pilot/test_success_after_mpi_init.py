@@ -9,6 +9,7 @@ import pytest
 
 from towline.protocol.jobs import SuccessCheck
 from towline.protocol.orders import Exited
+from towline.protocol.queue_job import QueueJob
 
 # `model WORDS [COMMAND]` prints the words only as it exits, unless it has a command to run after them.
 MODEL = """#include <mpi.h>
@@ -222,3 +223,40 @@ async def test_nor_does_the_trace_of_a_script_that_the_job_wrote_or_of_a_here_do
     (inputs / "verbose.sh").write_text("set -v\nawk -f /dev/stdin log <<'AWK'\n/NORMAL END/ { good = 1 }\nAWK\n")
     scripts = [f"srun ./model WORDS > log; tail -n 1 log; {each}" for each in checks]
     await assert_only_the_model_decides(rig, inputs, PRINTED, scripts, batch=True)
+
+
+@pytest.fixture
+def serial(inputs):
+    """`serial` says $SAYS, and `stage` runs it only as its first."""
+    (inputs / "serial").write_text('#!/bin/sh\nhostname >/dev/null; echo "$SAYS"\n')
+    (inputs / "stage").write_text("#!/bin/sh\n[ $1 != 1 ] || ./serial\n")
+    for name in ("serial", "stage"):
+        (inputs / name).chmod(0o755)
+    return inputs
+
+
+@pytest.mark.parametrize("queue", [None, QueueJob(queue="slurm", output="out", error="out", directory=".")])
+async def test_the_last_leg_of_a_model_without_mpi_decides(rig, serial, queue):
+    options = {"batch": True, "env": {"SAYS": "NORMAL END"}, "queue": queue}
+    either = ["./serial 1 | tee log; SAYS=WORDS ./serial 2 | tee -a log"]
+    printed = [
+        "./serial spinup.in; SAYS=WORDS ./serial main.in; SAYS= ./serial --version",
+        "./serial 1 >leg.1; SAYS=WORDS ./serial 2 >leg.2; cat leg.?",
+        "srun ./serial 1 >leg.1; SAYS=WORDS srun ./serial 2 >leg.2; srun cat leg.1 leg.2",
+        "export SAYS=WORDS; for stage in 1 2; do ./stage $stage; hostname; done",
+    ]
+    await assert_only_the_model_decides(rig, serial, PRINTED, either + printed, **options)
+    await assert_only_the_model_decides(rig, serial, IN_LOG, either, **options)
+
+
+async def test_a_move_does_not_forget_a_leg_without_a_launcher(rig, serial, tmp_path):
+    pause = f"touch {tmp_path}/ready; until [ -e {tmp_path}/go ]; do sleep 0.05; done"
+    options = {"inputs": serial, "success": PRINTED, "env": {"TOWLINE_WRITABLE": str(tmp_path)}}
+    spec = await rig.spec(1, "sh", "-c", f"SAYS='NORMAL END' ./serial 1; {pause}; ./serial 2", **options)
+    run = rig.launch(spec, nodes := await rig.add_nodes("a"))
+    while not (tmp_path / "ready").exists():
+        await asyncio.sleep(0.05)
+    checkpoint = await run.cut()
+    await run.stop()
+    (tmp_path / "go").touch()
+    assert "./serial 2`" in (await rig.launch(spec, nodes, checkpoint).report(Exited)).failure

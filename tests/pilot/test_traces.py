@@ -113,3 +113,15 @@ def test_no_argument_holds_a_text_that_is_only_printed(start):
 def test_a_message_that_is_also_noted_in_a_file_is_no_trace_if_nothing_traces():
     script = 'echo "$CASE NORMAL END" >>status\necho "+++ $CASE NORMAL END +++"\n'
     assert not re.search(trace_pattern("NORMAL END", [script], {}), "+++ gyre ")
+
+
+@pytest.mark.parametrize("start", ["#!/bin/sh\nset -v", "#!/bin/sh\nset -xv", "#!/bin/tcsh -f\nset echo"])
+@pytest.mark.parametrize("is_printed", [False, True])
+def test_a_message_may_name_the_command_that_handles_the_text(tmp_path, start, is_printed):
+    if "tcsh" in start and not shutil.which("tcsh"):
+        pytest.skip("needs tcsh")
+    line = f'test "$1" != "NORMAL END" {"&&" if is_printed else "||"} echo "test $1 NORMAL END"'
+    (tmp_path / "script").write_text(script := f"{start}\n{line}\n")
+    command = [*script[2:].partition("\n")[0].split(), "script", "1"]
+    said = subprocess.run(command, cwd=tmp_path, stdout=subprocess.PIPE, stderr=subprocess.STDOUT).stdout
+    assert holds_words([said], TEXT, trace_pattern(TEXT, [script], {})) == is_printed

@@ -86,3 +86,4 @@ class Since:
     KNOWN_NODE_SIZES = 6  # a call of sbatch is refused if the script's ranks would follow from a centre's cores
     ID_SHARES = 6  # a process takes its ids from its node's share, if the node has no generation of its own
     JUDGED_MODES_AND_NAMES = 6  # a mode, time or old name outside is judged, as is the name of an abstract socket
+    SERIAL_LEGS = 6  # a process says which program it runs, and the last leg of one must give the success text

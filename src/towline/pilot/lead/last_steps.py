@@ -2,11 +2,13 @@
 
 Nothing tells a model's failed last leg from a tool that follows the model, so no step is taken for a tool. The user
 can leave steps out, with `SuccessCheck.step`. A last step without MPI may only be showing the logs of the steps before
-it, so if several of those had MPI, then the last of them must give the text too.
+it, so if several of those had MPI, then the last of them must give the text too. So must the last of several legs
+with like commands, if an earlier one has.
 """
 
 from collections.abc import Iterable
 
+from towline.pilot.node.script_runs import likeness_of
 from towline.pilot.node.stand_ins import DATA_BYTES
 from towline.pilot.node.step_pipes import MODEL_MARK
 from towline.pilot.node.words import holds_words
@@ -15,6 +17,8 @@ from towline.protocol.base import Record
 from towline.protocol.jobs import SuccessCheck
 from towline.protocol.steps import StepRequest
 
+_MOST_KINDS, _LIKENESS_CHARS = 64, 1024
+
 
 class StepWords(Record):
     """Looks for the success text in what a step's ranks print."""
@@ -22,6 +26,7 @@ class StepWords(Record):
     text: str
     name: str
     place: int  # among the script's steps, from 1
+    likeness: str = ""  # empty if it has no other legs
     has_model: bool = False  # a rank has called MPI_Init
     model_printed: bool = False
     others_printed: bool = False
@@ -68,6 +73,7 @@ class LastSteps(Record, omit_defaults=True):
     unended: dict[int, str] = {}  # their names, by place
     ended: list[StepWords] = []
     models: list[StepWords] = []  # the last two steps to end that had MPI
+    legs: dict[str, list[StepWords]] = {}  # by likeness: the first to end and the last three, in the order of launch
 
     @property
     def deciding(self) -> list[StepWords]:
@@ -85,7 +91,9 @@ class LastSteps(Record, omit_defaults=True):
         if check.step and not holds_words([command], check.step):
             return None
         self.ended, self.unended[self.launches] = [], name
-        return StepWords(text=check.text, name=name, place=self.launches)
+        likeness = likeness_of([word for program in request.programs for word in program.argv])
+        likeness *= len(likeness) <= _LIKENESS_CHARS
+        return StepWords(text=check.text, name=name, place=self.launches, likeness=likeness)
 
     def note_end(self, words: StepWords) -> None:
         words.finish()
@@ -93,3 +101,8 @@ class LastSteps(Record, omit_defaults=True):
         self.ended.append(words)
         if words.has_model:
             self.models = [*self.models[-1:], words]
+        if words.likeness:
+            first, *later = sorted([*self.legs.pop(words.likeness, ()), words], key=lambda each: each.place)
+            self.legs[words.likeness] = [first, *later[-3:]]
+            if len(self.legs) > _MOST_KINDS:
+                del self.legs[next(iter(self.legs))]

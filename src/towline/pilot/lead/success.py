@@ -6,11 +6,12 @@ called MPI_Init. The log of an earlier run is often among the inputs, and a scri
 1. Only what is written after the model's start counts: see `pilot/node/mpi_start.py`. Without MPI and without steps,
    that is the end of `before`.
 2. If the job had read an old log with the text, then the model itself must have written or printed that text.
-3. Of several steps, the last must give the text itself: see `last_steps.py`.
+3. Of several steps, the last must give the text itself: see `last_steps.py`. Without any, see `serial_legs.py`.
 4. A shell's trace of a command does not count: see `traces.py`.
 """
 
 import asyncio
+import functools
 import os
 from collections.abc import Iterator
 from pathlib import Path
@@ -21,6 +22,7 @@ from towline.pilot.lead.copies import copied_ranges
 from towline.pilot.lead.gang import Gang
 from towline.pilot.lead.last_steps import LastSteps, StepWords
 from towline.pilot.lead.old_logs import OldLogs
+from towline.pilot.lead.serial_legs import SerialLegs
 from towline.pilot.node.words import holds_words
 from towline.protocol.gang import Failure, Printer, Search, SearchBeforeStart
 from towline.protocol.jobs import SuccessCheck
@@ -45,6 +47,8 @@ async def check_success(check: SuccessCheck, nodes: Gang, last: LastSteps) -> Fa
         problem = await _search_output(check.text, nodes, old_logs)
     if not problem and (check.step or last.launches > 1):
         problem = await _search_last_steps(check, last, nodes)
+    if not problem and nodes.launch.level >= Since.SERIAL_LEGS:
+        problem = await (_search_legs(check, last, nodes) if last.launches else _search_runs(check, nodes, old_logs))
     return Failure(text=f"every rank exited with status 0, but {problem}") if problem else None
 
 
@@ -81,21 +85,53 @@ async def _search_last_steps(check: SuccessCheck, last: LastSteps, nodes: Gang) 
     )
 
 
+async def _search_legs(check: SuccessCheck, last: LastSteps, nodes: Gang) -> str | None:
+    """Returns what is wrong, if the last steps may only have shown an earlier leg's text."""
+    paths = await _matches(check.file, nodes) if check.file else []
+    for *earlier, leg in () if any(each.has_model for each in last.ended) else last.legs.values():
+        if not earlier or leg.has_printed or await _wrote(leg, paths, nodes):
+            continue
+        if any([each.has_printed or await _wrote(each, paths, nodes) for each in earlier]):
+            return (
+                f"its last leg, {leg.name} (number {leg.place}), did not give {check.text!r}, as an earlier one had."
+                " If that step is not the model, name the model's program in --success-step"
+            )
+    return None
+
+
+async def _search_runs(check: SuccessCheck, nodes: Gang, old_logs: OldLogs) -> str | None:
+    """The same for a script without steps."""
+    runs = nodes.own.files.counted.runs
+    if len({run.likeness for run in runs}) == len(runs):
+        return None
+    paths, traced = await _matches(check.file, nodes) if check.file else [], await old_logs.traced()
+    was_written = functools.partial(_was_written, check.text, traced, nodes)
+    if not (leg := await SerialLegs(nodes, check.text, traced, paths, was_written).silent_leg()):
+        return None
+    remedy = "If that is no leg of the model, run it in --after"
+    return f"its last leg, `{leg.command}`, did not give {check.text!r}, as an earlier one had. {remedy}"
+
+
 async def _wrote(step: StepWords, paths: list[Path], nodes: Gang) -> bool:
     """Whether the step wrote the text to one of these files while it ran alone."""
-    files, period = nodes.own.files, (OF_THE_MODEL if step.has_model else IN_A_STEP) + step.place
+    period = (OF_THE_MODEL if step.has_model else IN_A_STEP) + step.place
+    return await _was_written(step.text, "", nodes, paths, range(period, period + 1))
+
+
+async def _was_written(text: str, traced: str, nodes: Gang, paths: list[Path], periods: range) -> bool:
+    files = nodes.own.files
     for path in paths:
         spans = inode.counted.within() if (inode := files.inode_at(path)) and inode.counted else []
-        if written := [(start, end) for start, end, written_in in spans if written_in == period]:
+        if written := [(start, end) for start, end, written_in in spans if written_in in periods]:
             await files.materialize(path)
-            if await asyncio.to_thread(_holds_within, path, written, step.text):
+            if await asyncio.to_thread(_holds_within, path, written, text, traced):
                 return True
     return False
 
 
-def _holds_within(path: Path, ranges: list[tuple[int, int]], text: str) -> bool:
+def _holds_within(path: Path, ranges: list[tuple[int, int]], text: str, traced: str) -> bool:
     with path.open("rb") as file:
-        return any(holds_words(_pieces(file.fileno(), start, end), text) for start, end in ranges)
+        return any(holds_words(_pieces(file.fileno(), start, end), text, traced) for start, end in ranges)
 
 
 async def _matches(pattern: str, nodes: Gang) -> list[Path]:

@@ -27,6 +27,7 @@ _RUNS_STRINGS = re.compile(r"\b(trap|eval|alias)\s|(sh|SHELL\}?|\bflock)\s(.*\s)
 _RUNS_FILE = re.compile(r"(?<![\w.])(?:(?:ba|da|k|z|t?c)?sh|source|\.)(?: +-\w+)* +([^\s;&|-]\S*)")
 _RUNS_INPUT = re.compile(r"\| *(\S*/)?(ba|da|k|z|t?c)?sh\b")
 _PRINTS = re.compile(r"\b(echo|printf)\s")
+_COMPARES = re.compile(r"((if|while) +(! +)?)?(test|\[\[?|[ef]?grep)\s")
 _TO_FILE = re.compile(r">(?!&| */dev/)")
 _MAY_TRACE = re.compile(r"(?<![\w-])-[a-zA-Z]*x|:--[a-zA-Z]*x|xtrace")
 _MOST_NESTED = 4
@@ -62,7 +63,9 @@ def trace_pattern(text: str, scripts: Collection[str], env: Mapping[str, str]) -
 
 
 def _any_start(text: str, commands: list[str], names: set[str]) -> str:
-    return "|".join(sorted({start for each in _carriers(text, commands, set(names)) for start in _starts(each, text)}))
+    carriers = _carriers(text, commands, names := set(names))
+    is_passed = bool(names) or not all(_only_prints(each) or _only_compares(each) for each in carriers)
+    return "|".join(sorted({start for each in carriers for start in _starts(each, text, is_passed)}))
 
 
 def _after(prompts: list[str], starts: str) -> list[str]:
@@ -154,18 +157,30 @@ def _only_prints(command: str) -> bool:
     return bool(_PRINTS.match(_OPENING.sub("", command, count=1))) and not _TO_FILE.search(_unquoted_part(command))
 
 
-def _starts(command: str, text: str) -> Iterator[str]:
-    """Patterns for how a trace shows the command."""
+def _only_compares(command: str) -> bool:
+    return bool(_COMPARES.match(_OPENING.sub("", command, count=1)))
+
+
+def _starts(command: str, text: str, is_passed: bool) -> Iterator[str]:
+    """Patterns for how a trace shows the command. If the text `is_passed`, a variable or an argument may hold it."""
     command = _OPENING.sub("", command, count=1)
     if condition := _CONDITION.match(command):
         yield rf"{condition[1]} \("  # of csh
-        yield from _starts(command[condition.end() :], text)
+        yield from _starts(command[condition.end() :], text, is_passed)
     elif assignment := _ASSIGNMENT.match(command):
         value = assignment[2].partition(text)[0].lstrip("'\"")
         yield rf"""{assignment[1]}=(\$?['"][^'"]*|{re.escape(value)}|)$"""
-        yield from _starts(command[assignment.end() :], text)
+        yield from _starts(command[assignment.end() :], text, is_passed)
     elif command:
         name = command.split()[0]
         if name in ("export", "readonly"):  # bash traces the assignment too
-            yield from _starts(command.removeprefix(name), text)
-        yield r"(?<=\+ )[\w./]+ " if "$" in name else rf"'?{re.escape(name)}'?\s"
+            yield from _starts(command.removeprefix(name), text, is_passed)
+        more = "" if is_passed and "$" in command else _word_before(command, text)
+        yield r"(?<=\+ )[\w./]+ " if "$" in name else rf"'?{re.escape(name)}'?\s{more}"
+
+
+def _word_before(command: str, text: str) -> str:
+    """A pattern for the flag or operator just before the argument with the text. Every trace shows that too."""
+    first, _, rest = command.partition(text)
+    found = re.fullmatch(rf"""(?:{_QUOTED}|[^'"\\`(\n])*\s(!?==?|-\w+) +['"]?[\w ]*""", first)
+    return rf"(.*\s)?'?{re.escape(found[1])}'?\s" if found and text not in rest else ""

@@ -10,24 +10,39 @@ import asyncio
 import contextlib
 import socket
 import struct
+from collections.abc import Awaitable, Callable
 
 from towline.host.tasks import Tasks
-from towline.pilot.contracts import NodeContext
+from towline.pilot.contracts import NodeContext, Ranks
 from towline.pilot.files import Workspace
 from towline.pilot.node.output import Output
+from towline.pilot.node.script_runs import SCRIPT, ScriptRuns
 from towline.pilot.node.step_table import StepTable
 from towline.protocol.steps import MAIN
 
-_NEWS = struct.Struct("<2i")  # the process; 1 if it begins MPI, or 0 if a child of its script has ended
+_NEWS = struct.Struct("<2i")  # the process and one of the events below. A program's words follow
+_CHILD_HAS_ENDED, _MODEL_BEGINS, _PROGRAM_BEGINS = range(3)
+_MOST_BYTES = 4096
 
 
 class ModelMarks:
     """Close it after the tasks."""
 
-    def __init__(self, context: NodeContext, files: Workspace, steps: StepTable, output: Output, tasks: Tasks) -> None:
+    def __init__(
+        self,
+        context: NodeContext,
+        files: Workspace,
+        steps: StepTable,
+        output: Output,
+        processes: Ranks,
+        tasks: Tasks,
+        await_start: Callable[[int], Awaitable[None]],
+    ) -> None:
         self._check = context.launch.spec.success
-        self._files, self._steps, self._output, self._tasks = files, steps, output, tasks
-        self._loop = asyncio.get_running_loop()
+        self._files, self._steps, self.output, self._tasks = files, steps, output, tasks
+        is_serial = context.launch.spec.batch or context.launch.spec.ranks == 1
+        self._runs = ScriptRuns(files, output, processes) if is_serial else None
+        self._await_start, self._loop = await_start, asyncio.get_running_loop()
         self._listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
         with (context.run_dir / "mpi-start.sock").address() as path:
             self._listener.bind(path)
@@ -43,7 +58,7 @@ class ModelMarks:
         counted.running.add(place)
         if not counted.has_steps:
             counted.has_steps = True
-            self._output.count_anew(self._steps.by_number[MAIN].step.first_id, is_model=False)
+            self.output.count_anew(self._steps.by_number[MAIN].step.first_id, is_model=False)
             await self._count_files_anew()
 
     async def _serve(self) -> None:
@@ -52,9 +67,18 @@ class ModelMarks:
 
     async def _answer(self, caller: socket.socket) -> None:
         with caller, contextlib.suppress(ConnectionError):
-            if data := await self._loop.sock_recv(caller, _NEWS.size):  # or the caller has been killed
-                process, begins = _NEWS.unpack(data)
-                await self._mark(process, begins=bool(begins))
+            if data := await self._loop.sock_recv(caller, _MOST_BYTES):  # or the caller has been killed
+                process, event = _NEWS.unpack_from(data)
+                if event != _PROGRAM_BEGINS:
+                    await self._mark(process, begins=event == _MODEL_BEGINS)
+                if self._runs and process == SCRIPT and not self._files.counted.has_steps:
+                    await self._await_start(process)
+                    pid = struct.unpack("3i", caller.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))[0]
+                    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                        if event == _PROGRAM_BEGINS:
+                            await self._runs.note_start(pid, data[_NEWS.size :].split(b"\0")[:-1])
+                        elif event == _CHILD_HAS_ENDED:
+                            await self._runs.note_childs_end(pid)
 
     async def _mark(self, process: int, *, begins: bool) -> None:
         """A spawned process is left out, since it may start when the model has written its last words."""
@@ -66,10 +90,10 @@ class ModelMarks:
         if each.pipes:
             each.pipes.mark_model(process, is_running=begins)
         elif begins:
-            self._output.count_anew(process, is_model=True)
+            self.output.count_anew(process, is_model=True)
             await self._count_files_anew()
         else:
-            self._output.end_model(process)
+            self.output.end_model(process)
 
     async def _count_files_anew(self) -> None:
         if self._check and self._check.file:

@@ -267,6 +267,18 @@ class Output:
                 printers.add("a rank")
         return printers
 
+    def sizes_of(self, rank: int) -> list[int]:
+        """Of its stdout and stderr."""
+        self._drain()
+        return [spool.size_bytes for spool in self._spools[rank]]
+
+    async def contains_between(
+        self, rank: int, text: str, traced: str, starts: list[int], ends: list[int] | None
+    ) -> bool:
+        """Takes what `sizes_of` gave."""
+        parts = zip(self._spools[rank], starts, ends or self.sizes_of(rank), strict=True)
+        return any([await spool.contains(text, start, end, traced) for spool, start, end in parts])
+
     async def contained_before_start(self, text: str) -> bool:
         """Whether what `contains` leaves out has the text."""
         return any([await spool.contains(text, 0, spool.counts_from) for spool in self._spools_of_ranks()])

@@ -111,7 +111,7 @@ class RankProcesses:
         self._tasks.start(spawn_server.serve(self._spawn_listener, self._take_spawn))
         self.model_marks = None
         if self._spec.success and context.launch.level >= Since.SUCCESS_AFTER_START:
-            self.model_marks = ModelMarks(context, files, steps, output, self._tasks)
+            self.model_marks = ModelMarks(context, files, steps, output, self.processes, self._tasks, self._await_start)
         self._stand_ins = StandIns(context, self._identify, lambda: steps.launchers)
         self._desks_tasks = Tasks(lambda error: context.break_off(f"a queue's command was not served: {error!r}"))
         self._excused: set[int] = set()
@@ -232,8 +232,12 @@ class RankProcesses:
                 f"{who} ran {name}, but a rank cannot launch a step. Call the program directly there, or submit the"
                 " script with --batch, so that it runs once"
             )
-        await self._changes.until(lambda: process in self._statuses)  # the news of its start may come after its call
+        await self._await_start(process)
         return Launcher(owner=process, pid=self.processes.known_pid(process, pid))
+
+    async def _await_start(self, process: int) -> None:
+        """The news of it may come after the process's first call."""
+        await self._changes.until(lambda: process in self._statuses)
 
     async def _take_spawn(self, caller: int, request: SpawnRequest) -> None:
         async with self._spawning:

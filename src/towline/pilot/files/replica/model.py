@@ -285,7 +285,7 @@ class Model:
                 inode.size = change.end
             inode.is_rewritten |= not change.appended
             self.log.note_written(inode, change.end - change.start)
-            if self.counted.period:
+            if self.counted.part:
                 inode.counted = inode.counted or Spans()
                 inode.counted.set(change.start, change.end, self.counted.period_of(change))
             elif inode.counted:
