@@ -4,7 +4,9 @@ Found by a model testing what the fixes left. A script with `--nodes=1 --exclusi
 
 **Cause.** [The earlier fix](whole-node-script-runs-one-rank.md) searched only the batch script's own text, and the launcher sees only `-n 1`.
 
-**Fix.** At the first submission, `batch/counted_steps.py` follows counts of cores through all shell and Python scripts that the job is seen to run: through variables, sourced files, and the arguments of scripts and functions. It records each launcher's line that gets one. The record is in the bundle, so later legs have it too. A job whose size is open fails, and names `-n`, when a launcher is called with the words of such a line and with no more ranks than the job has cores.
+**Fix.** At the first submission, `batch/counted_steps.py` follows counts of cores through all shell and Python scripts that the job is seen to run: through variables, sourced files, and the arguments of scripts and functions. It records each launcher's line that gets one. The record is in the bundle, so later legs have it too. A job whose size is open fails, and names `-n`, when a launcher is called with the words of such a line and with no more ranks than the count could give.
+
+**A first form failed sound jobs,** as a model testing it found. There `nproc` was only a default, which `getopts`, an argument or the submitter's variable replaced, or it stood in a branch beside a like line. A step now runs if its number is among those given in such ways, if a like line has another count, or if it exceeds one node's cores and nothing multiplies them.
 
 | Rejected, by reasoning | Why |
 |---|---|

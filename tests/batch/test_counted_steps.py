@@ -6,9 +6,9 @@ from towline.batch.counted_steps import counted_among, counted_steps
 
 
 def fails(job, other, ranks=1):
-    steps = counted_steps({"/a/job": job, "/a/other": other}, has_tasks=False)
+    steps = counted_steps({"/a/job": job, "/a/other": other}, ["RANKS"], has_tasks=False)
     launcher = "srun" if "srun" in job + other else "mpiexec"
-    return bool(counted_among(steps, [launcher, "-n", str(ranks), "./model"], ranks, cores=2))
+    return bool(counted_among(steps, [launcher, "-n", str(ranks), "./model"], ranks, cores=[2, 2]))
 
 
 @pytest.mark.parametrize(
@@ -43,6 +43,10 @@ def test_a_count_of_cores_is_found(job, other):
         ("./other", 'if [ -n "$SLURM_JOB_ID" ]; then N=$A; else N=$(nproc); fi\nsrun -n $N ./model'),
         ("./other", "tests() { mpiexec -n $(nproc) ./check; }\nsrun -n $A -c $(nproc) ./model"),
         ("./other", "srun -n $A ./model -n $(nproc)"),
+        ("./other -n 1", "N=$(nproc)\nwhile getopts n: o; do N=$OPTARG; done\nsrun -n $N ./model"),
+        ("./other", "mpiexec -n ${RANKS:-$(nproc)} ./model"),
+        ("./other 1", '#!/bin/python\nn = argv[1] if argv[1:] else cpu_count()\nrun(["srun", "-n", n, "./model"])'),
+        ("if [ -d /data ]; then mpiexec -n $SLURM_NNODES ./model; else ./other; fi", "mpiexec -n $(nproc) ./model"),
         ("./other", "[ $LAPTOP ] && mpirun -np $(nproc) $EXE || srun -n $A $EXE"),
         ("./other", 'N=$(nproc); [ "$A" -a -n "$N" ] && $HEAD -n $N; srun -n $A $EXE'),
     ],
@@ -53,4 +57,8 @@ def test_other_uses_of_the_cores_fail_no_step(job, other):
 
 def test_a_step_with_no_count_is_not_that_line():
     steps = counted_steps({"job": "[ $A ] && mpirun -np $(nproc) ./model || srun ./model"}, has_tasks=False)
-    assert steps and not counted_among(steps, ["srun", "./model"], 1, cores=1)
+    assert steps and not counted_among(steps, ["srun", "./model"], 1, cores=[1])
+
+
+def test_a_product_may_have_the_cores_of_all_nodes():
+    assert fails("./other", "C=$(nproc)\nmpiexec -n $((C * SLURM_NNODES)) ./model", ranks=4)

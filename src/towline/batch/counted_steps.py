@@ -22,32 +22,53 @@ _FUNCTION = re.compile(r"(?m)^[ \t]*(?:function +([\w-]+)|([\w-]+) *\(\))")
 _SOURCE = re.compile(r"(?m)(?:^|(?<=[\s;]))(?:source|\.) +([^\n;&|]+)")
 _ARGUMENT = re.compile(r"\$(?:argv\[)?([1-9])\]?|\$\{([1-9])(?::?-((?:[^{}]|\{[^{}]*\})*))?\}")
 _IN_PYTHON = re.compile(rf"""\b(?:{LAUNCHER.pattern})\b[^\n]*?["'\s]-(?:np?|-ntasks)\b["'\s,=+]+(?P<count>[^\s,]+)""")
+_OVERRIDE = re.compile(r"""\$\{([A-Za-z_]\w*):?[-=]|-z +"?\$\{?(\w+)|(?:environ\.get|getenv)\(["'](\w+)""")
 _PYTHONS_ASSIGNMENT = re.compile(r"(?m)^\s*(\w+) *=(.*)")
 _MOST_BYTES, _BYTES_PER_READING = 1 << 20, 1000
 
 
-def counted_steps(scripts: Mapping[str, str], *, has_tasks: bool) -> list[CountedStep]:
-    """Takes the texts by their paths."""
+def counted_steps(scripts: Mapping[str, str], given: Collection[str] = (), *, has_tasks: bool) -> list[CountedStep]:
+    """Takes the texts by their paths, and the names of the variables that the job starts with."""
     counts = frozenset(variables_with_cores(has_tasks=has_tasks))
     if not any(counts_cores(text, counts) for text in scripts.values()):
         return []
     search = _Search(scripts, has_tasks)
+    overrides = {name for code in search.codes.values() for name in _overrides_in(code, counts)}
     for path in scripts:
         if not any(os.path.basename(path) in code for other, code in search.codes.items() if other != path):
-            search.read(path, counts, ())
+            search.read(path, counts, (), overrides.intersection(given))
     for path in scripts:
         if all(path != each[0] for each in search.readings):
-            search.read(path, counts, ())
+            search.read(path, counts, (), overrides.intersection(given))
     for step in search.found:
         step.spelt_out = sorted({ranks for words, ranks in search.spelt_out if words.issuperset(step.words)})
-    return search.found
+        step.overrides, step.is_multiplied = sorted(overrides), search.multiplies
+    return [step for step in search.found if (step.words, step.is_srun) not in search.with_unknown_ranks]
 
 
-def counted_among(steps: Sequence[CountedStep], argv: Sequence[str], ranks: int, cores: int) -> CountedStep | None:
-    """The one that this call of a launcher comes from, in a job of so many cores."""
-    alike = (step for step in steps if ranks not in step.spelt_out and all(word in argv for word in step.words))
-    alike = (step for step in alike if step.is_srun in (None, argv[0] == "srun"))
-    return next(alike, None) if ranks <= cores and any(map(_COUNT_FLAG.fullmatch, argv)) else None
+def counted_among(
+    steps: Sequence[CountedStep],
+    argv: Sequence[str],
+    ranks: int,
+    cores: Sequence[int],
+    arguments: Collection[str] = (),
+    variables: Collection[tuple[str, str]] = (),
+) -> CountedStep | None:
+    """The one that this call of a launcher comes from, in a job with these cores by node, arguments and variables."""
+
+    def fits(step: CountedStep) -> bool:
+        has_words = step.is_srun in (None, argv[0] == "srun") and all(word in argv for word in step.words)
+        is_given = ranks in step.spelt_out or any((name, str(ranks)) in variables for name in step.overrides)
+        return has_words and not is_given and ranks <= (sum(cores) if step.is_multiplied else cores[0])
+
+    has_count = any(map(_COUNT_FLAG.fullmatch, argv)) and str(ranks) not in arguments
+    return next(filter(fits, steps), None) if has_count else None
+
+
+def _overrides_in(code: str, counts: frozenset[str]) -> set[str]:
+    """The variables for which a count of cores may be only the default."""
+    lines = (line for line in code.split("\n") if counts_cores(line, counts))
+    return {"".join(names) for line in lines for names in _OVERRIDE.findall(line)} - counts - {"OMP_NUM_THREADS"}
 
 
 class _Search:
@@ -59,6 +80,8 @@ class _Search:
         assigned = assignments_in("\n".join(self.codes.values()))
         self._launchers, self._read_bytes = {name for name, value in assigned if LAUNCHER.search(value)}, 0
         self.found: list[CountedStep] = []
+        self.multiplies = False  # a count of cores, as by the number of nodes
+        self.with_unknown_ranks: list[tuple[list[str], bool | None]] = []  # the words and launchers of other steps
         self.spelt_out: list[tuple[set[str], int]] = []  # the words of other steps, with their ranks
 
     def read(
@@ -69,12 +92,13 @@ class _Search:
             return
         self.readings.add(reading)
         name = os.fsencode(os.path.basename(path)).decode(errors="replace")
+        numbers = [int(each) for each in arguments if each.isdecimal()]
         if path in self._pythons:
-            return self._read_python(name, self.codes[path], set(inherited))
+            return self._read_python(name, self.codes[path], set(inherited), numbers, others)
         code = "".join(f"{each}=0\n" for each in sorted(others)) + self._with_sourced(path, set())
         self._read_bytes += len(code) + _BYTES_PER_READING
         functions = {first or second for first, second in _FUNCTION.findall(code)}
-        counts, commands = self._read_shell(name, _with_arguments(code, arguments), inherited)
+        counts, commands = self._read_shell(name, _with_arguments(code, arguments), inherited, numbers)
         for words in commands:
             for at, word in enumerate(words if words[0] not in ("sbatch", "qsub", "echo", "cp", "chmod") else ()):
                 if not ((called := self._script_named(word)) or word in functions):
@@ -106,8 +130,10 @@ class _Search:
         seen.add(path)
         return _SOURCE.sub(text_of, self.codes[path])
 
-    def _read_shell(self, name: str, code: str, inherited: frozenset[str]) -> tuple[frozenset[str], list[list[str]]]:
-        """Returns the variables that count cores, and the commands."""
+    def _read_shell(
+        self, name: str, code: str, inherited: frozenset[str], given: Sequence[int] = ()
+    ) -> tuple[frozenset[str], list[list[str]]]:
+        """Returns the variables that count cores, and the commands. `given` are the numbers among its arguments."""
         code, counts = without_unused_fallbacks(code, has_tasks=self._has_tasks), set(inherited)
         sure, numbers = set(assignments_in(unconditional(code))), dict[str, set[str]]()
         for variable, value in assignments_in(code):
@@ -116,6 +142,7 @@ class _Search:
                 counts.add(variable)
             elif (variable, value) in sure:
                 counts.discard(variable)
+        self._note_products(code, counts)
         for words in (commands := list(_commands(code))):
             launcher, *rest = list(itertools.dropwhile(lambda word: not self._is_launcher(word), words)) or [""]
             is_srun = None if _VARIABLE.match(os.path.basename(launcher)) else launcher.endswith("srun")
@@ -124,22 +151,38 @@ class _Search:
                 if counts_cores(count, counts) and step not in self.found:
                     self.found.append(step)
                 values = numbers.get(count.strip("${}\"'"), {count.strip("\"'")})
+                if not counts_cores(count, counts) and not all(map(_is_known, values)):
+                    self.with_unknown_ranks.append((plain, is_srun))
+                if any(not counts_cores(each, counts) for each in values):  # as from `getopts`
+                    self.spelt_out += [(set(plain), each) for each in given]
                 self.spelt_out += [(set(plain), int(each)) for each in values if re.fullmatch("[0-9]{1,6}", each)]
         return frozenset(counts), commands
 
-    def _read_python(self, name: str, code: str, counts: set[str]) -> None:
+    def _note_products(self, code: str, counts: set[str]) -> None:
+        self.multiplies |= any("*" in line and counts_cores(line, counts) for line in code.split("\n"))
+
+    def _read_python(
+        self, name: str, code: str, counts: set[str], given: Sequence[int], others: Collection[str]
+    ) -> None:
         for variable, value in _PYTHONS_ASSIGNMENT.findall(code):
-            if counts_cores(value, counts):
+            if counts_cores(value, counts) and _overrides_in(value, frozenset(counts)).isdisjoint(others):
                 counts.add(variable)
+        self._note_products(code, counts)
         for found in _IN_PYTHON.finditer(code):
             if counts_cores(found["count"], counts):
                 programs = re.findall(r"""[\s"'](\.?/[\w./-]+)[\s"']""", code[found.end() :].partition("\n")[0])
                 self.found.append(CountedStep(script=name, words=programs[:1]))
+                self.spelt_out += [(set(programs), each) for each in given]
+
+
+def _is_known(count: str) -> bool:
+    """A function's argument is, once its calls have been read."""
+    return count.isdecimal() or bool(_ARGUMENT.fullmatch(count))
 
 
 def _number(word: str) -> str:
     """What stands for an argument that does not count cores."""
-    return word if word.isdecimal() else "0"
+    return found[1] if (found := re.fullmatch(r"""(?:-\D+)?["']?([0-9]{1,6})["']?""", word)) else "0"
 
 
 def _with_arguments(code: str, arguments: Sequence[str]) -> str:

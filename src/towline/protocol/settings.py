@@ -36,6 +36,8 @@ class CountedStep(Record):
     script: str
     words: list[str]  # that any call from that line has
     is_srun: bool | None = None  # None: any launcher may be meant
+    is_multiplied: bool = False  # or else it has at most one node's cores
+    overrides: list[str] = []  # variables that may give the number instead
     spelt_out: list[int] = []  # the ranks that a call with those words may have for another reason
 
 

@@ -28,7 +28,8 @@ class PendingCall(Record):
         steps = submitter.counted_steps.get(spec.queue.node_size) if spec.queue else None
         if steps and spec.queue and lacks_centres_cores(spec.queue.node_size, spec.programs[0]):
             argv = list(map(os.fsdecode, self.call.argv))
-            if step := counted_among(steps, argv, ranks, sum(node.cores for node in nodes_of(spec))):
+            cores = [node.cores for node in nodes_of(spec)]
+            if step := counted_among(steps, argv, ranks, cores, spec.programs[0].argv, spec.env.items()):
                 text = f"{step.script} ran `{shlex.join(argv)}`, with ranks by a node's cores"
                 raise CannotLaunch(f"{text}. {OPEN_SIZE_REMEDY}")
 
