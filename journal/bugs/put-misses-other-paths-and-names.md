@@ -8,6 +8,8 @@ Found by models testing the clients.
 
 **Fix.** The client reads which folders travel with the job (`client/put_places.py`), and records a file's real names in the put. The lead keeps as one file those that are one in the job too.
 
+At first a fetch then took the put target for the job's change, and replaced the user's link, as a model that tried to break the fix found. `test_a_link_that_was_put_stays_a_link_when_the_job_is_fetched` covers that. A filled template still takes the place of a link, as at a submission.
+
 Deciding on links in the client was rejected, since the job may have turned one since its last checkpoint.
 
 **Test.** `test_a_file_that_is_named_by_its_real_path_keeps_its_place` and `test_names_that_are_one_file_for_the_user_and_the_job_stay_so` in `tests/end_to_end/test_put.py`.

@@ -10,6 +10,8 @@ Found by a model that tried to break the fixes. A leg submits a side job, is sav
 
 Not submitting the side job again was rejected: it had worked on the failed leg's files. So was matching calls by their order, since a rerun that skips a finished case would then replace that case's rows with another's.
 
+A model that tried to break the fix found that the fetch of a late leg still added the lines of earlier legs whose first tries the directory had had. That now needs `--replace` or `--append`: see `test_the_last_leg_of_a_rerun_does_not_add_the_first_legs_lines_again`.
+
 If the leg appends to the same table, and its rerun is fetched by itself after the old side job, one of the later fetches is still refused, and names `--replace`. Fetching only the new side job gives the right table.
 
 **Test.** `test_the_side_job_of_a_rerun_replaces_that_of_the_first_try` in `tests/end_to_end/test_chains_run_again.py`, and `test_a_reruns_calls_repeat_only_the_jobs_that_were_asked_for_alike` in `tests/coordinator/test_queue_calls.py`.

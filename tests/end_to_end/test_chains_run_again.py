@@ -226,3 +226,14 @@ def test_a_legs_files_are_newer_than_those_of_a_leg_whose_clock_was_ahead(me):
     scripts(me, two="echo >restart.2; ls -t restart.*")
     me("wait", one := me("submit", "one").stdout.strip()), me("wait", two := printed(me, one)[-1])
     assert printed(me, two) == ["restart.never", "restart.2", "restart.1"]
+
+
+def test_the_last_leg_of_a_rerun_does_not_add_the_first_legs_lines_again(me):
+    (table := me.cwd / "table").write_text("head\n")
+    scripts(me, one="echo one >>table; sbatch two", two="echo two >>table")
+    me("wait", one := int(me("submit", "one").stdout)), me("wait", one + 1), me("fetch", one, ".")
+    me("rerun", one), me("wait", one + 2), me("wait", one + 3)
+    me("fetch", one + 1, ".", "--exclude", "table")
+    assert "another try" in me("fetch", one + 3, ".", status=1).stderr
+    me("fetch", one + 3, ".", "--replace")
+    assert table.read_text().split() == ["head", "one", "two"]

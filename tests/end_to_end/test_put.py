@@ -219,3 +219,13 @@ def test_a_branchs_template_is_not_put_unfilled(client, submit, inputs):
         with pytest.raises(Refusal, match="would not fill"):
             client.put(members, inputs / name)
     client.cancel([parent, *members])
+
+
+def test_a_link_that_was_put_stays_a_link_when_the_job_is_fetched(lab, client, submit, inputs, tmp_path):
+    (tmp_path / "nml").write_text("old\n"), (inputs / "nml").symlink_to("../nml")
+    until_made(client, job := submit(f"{UNTIL_STOP}; cat nml"))
+    (inputs / "nml").write_text("new\n"), (inputs / "STOP").touch()
+    client.put(job, [inputs / "nml", inputs / "STOP"])
+    assert printed(client, job) == "new\n"
+    lab.towline("fetch", job, ".", cwd=inputs)
+    assert (inputs / "nml").is_symlink() and (tmp_path / "nml").read_text() == "new\n"

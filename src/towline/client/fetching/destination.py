@@ -269,6 +269,7 @@ def _plan(
         planner = Planner(root, wanted, sent, record, descent, updates, mirrors, edited, diverged)
         planner.replaced, planner.replays = replaced, fetch.replays
         if arrival:
+            planner.retried = view.retried
             planner.carried, planner.is_repeat = arrival.carried, arrival.is_repeat
         planner.is_run, planner.is_interim, planner.outdated = fetch.mirrors, part.is_interim, outdated
         planner.has_neighbours = fetch.replays or (fetch.mirrors and root in fetch.chain.had)

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from towline.client.fetching.receipts import Had
-from towline.store.tree import FORGOTTEN, Directory, File, History, Symlink, Write
+from towline.store.tree import FORGOTTEN, Directory, File, History, Lineage, Symlink, Write
 from towline.store.tree_content import extents_within
 
 _Version = Directory | File | Symlink | None
@@ -50,6 +50,13 @@ def lack_at(history: History, entry: _Version, had: Mapping[int, Had], forgotten
 def appenders(history: History, forgotten: Sequence[int]) -> list[int]:
     """The jobs whose lines the file holds."""
     return [job for write in history.writes if write.is_append for job in _writers(write, forgotten)]
+
+
+def has_had_other_try(history: History, lineage: Lineage, had: Mapping[int, Had]) -> bool:
+    """Whether the directory lacks the lines of a rerun, and has had an earlier try of that job."""
+    due = (job for job in appenders(history, lineage.forgotten) if not had.get(job))
+    tries = (old for job in due for old in lineage.tries.get(job, ()) if old not in lineage.parents.get(job, ()))
+    return any(map(had.get, tries))
 
 
 def _writers(write: Write, forgotten: Sequence[int]) -> Sequence[int]:

@@ -130,6 +130,7 @@ class Planner:
     has_neighbours: bool = False  # other jobs' changes come to the directory, as on a shared file system
     outdated: Collection[bytes] = ()  # the part of `sent` that was not submitted, but is left from a checkpoint
     is_repeat: bool = False  # the directory has had all of the job before, perhaps with a later one
+    retried: Collection[bytes] = field(default=(), kw_only=True)  # as in `View`
     carried: Collection[bytes] = ()  # files that have got the job's lines with a later job's version
     replaced: set[bytes] = field(default_factory=set)  # files that the job appended to, and whose place it is to take
 
@@ -507,7 +508,7 @@ class Planner:
         """What the records lack for a proof that the job's further lines are not in the file, and belong there."""
         if not self.receipt.exists:
             return "has changed, and this machine has no record of the job's submission and of its earlier fetches"
-        if self.receipt.tries_in(names) - {self.job}:
+        if self.receipt.tries_in(names) - {self.job} or (names[0] in self.retried and not lines):
             return "has had the lines of another try of the job added, and has changed since"
         if self.receipt.is_outdated:
             return "may have had lines of the job added by a fetch of which this machine has no record"

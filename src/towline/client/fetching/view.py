@@ -17,7 +17,7 @@ from dataclasses import dataclass
 
 import msgspec
 
-from towline.client.fetching.inherited import appenders, lack_at
+from towline.client.fetching.inherited import appenders, has_had_other_try, lack_at
 from towline.client.fetching.receipts import Had
 from towline.client.fetching.record import Descent, Record, is_as
 from towline.store.tree import (
@@ -135,6 +135,7 @@ class View:
         self._inherited: Items = {}  # the inputs that take the place of the destination's version whole
         self.lacking: set[bytes] = set()  # the paths at which the destination lacks an earlier job's change
         self.carried: dict[bytes, list[int]] = {}  # by file: the earlier jobs whose lines come with it
+        self.retried: set[bytes] = set()  # files that are due an earlier job's lines, and may have its first try's
         self._earlier_put: dict[bytes, int] = {}  # like `Snapshot.put`, for the jobs that this one follows
         if had_in and inputs.history:
             self._take_back(inputs, had_in)
@@ -173,6 +174,8 @@ class View:
             if not (history.writes and (lack := lack_at(history, entry, had_in(parent), forgotten))):
                 continue
             self.lacking.add(path)
+            if inputs.lineage and has_had_other_try(history, inputs.lineage, had_in(parent)):
+                self.retried.add(path)
             if item and lack.version and lack.is_start:
                 before[path] = Item(lack.version, item.inode).at(path)
                 continue
@@ -217,8 +220,11 @@ class View:
         for path, item in wanted.items():
             item.was_only_appended_to &= item.inode not in self._supplied
             item.source = self._source_of(item, sent.get(path))
+        as_put = set()
         for name, time_ns in {**self._earlier_put, **put}.items():
             path = os.path.join(self.directory if not self._paths else self._paths.directory, name)
+            if path in self.after and self.after[path].entry.mtime_ns == time_ns:
+                as_put.add(path)
             real = self._moved(path) if self._is_inside(path) else path
             if not (laid := wanted.get(real)) or laid.is_same(sent.get(real)):
                 continue
@@ -226,7 +232,8 @@ class View:
                 laid.source = Source.PUT
             elif not isinstance(laid.entry, Directory):  # the job's version does not descend from the submitted one
                 sent.pop(real, None)
-        changed = self._changed([path for path in self._outside() if self._target_of(path) not in writable])
+        unwritable = (path for path in self._outside() if self._target_of(path) not in writable)
+        changed = self._changed([path for path in unwritable if path not in as_put])
         if changed:
             self._replace_links(wanted, changed, keep_text=True)
         return {path: item for path, item in sent.items() if item.inode not in self._given}, wanted
