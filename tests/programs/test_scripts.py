@@ -8,7 +8,7 @@ import pytest
 
 from tests.programs.test_resolve import brought, compile_c, member, script
 from towline.client import Refusal
-from towline.programs.environment import Shell
+from towline.programs.environment import Shell, lasting_settings
 
 SPELLINGS = [
     "$HOME/build/model",
@@ -259,3 +259,10 @@ def test_a_call_that_works_here_and_that_no_node_could_watch_for_is_refused(tmp_
     script(tmp_path / "go", f"#!/bin/bash\n{lines}\n".encode())
     with pytest.raises(Refusal, match="calls `module load`"):
         member(tmp_path, "./go")
+
+
+def test_the_users_defaults_for_sbatch_go_with_the_job_and_leave_its_key_alone():
+    defaults = {"SBATCH_OPEN_MODE": "append", "SBATCH_TIMELIMIT": "5", "SRUN_EXPORT_ENV": "ALL"}
+    shell = Shell(defaults | {"SLURM_NTASKS": "4", "SRUN_CPUS_PER_TASK": "8", "SRUN_DEBUG": "3"})
+    assert shell.env == defaults
+    assert lasting_settings(shell.settings(with_paths=True)) == Shell({}).settings(with_paths=True)
