@@ -25,7 +25,7 @@ def adopt_submitted(client: Client, ledger: Ledger) -> list[Entry]:
             known, caller = ledger.get(job.id), ledger.get(job.submitter)
             if caller and caller.id in callers and not caller.is_of(callers[caller.id]):
                 continue
-            if caller and not (known and known.submitted_at == job.submitted_at):
+            if caller and not (known and (known.made_at or known.submitted_at) == job.submitted_at):
                 adopted.append(_entry_for(job, caller, ledger))
                 ledger.add(adopted[-1])
         if jobs and ledger.cursor() == cursor:
@@ -46,7 +46,8 @@ def _new_jobs(client: Client, ledger: Ledger, cursor: Cursor | None, ids: list[J
 
 def _entry_for(job: JobStatus, caller: Entry, ledger: Ledger) -> Entry:
     row = caller.row | {"StdOut": "", "StdErr": "", "Command": "", "JobName": job.name, "NumTasks": str(job.ranks)}
-    entry = Entry(id=job.id, row=row, directory=caller.directory, submitted_at=job.submitted_at)
+    ahead_s = caller.made_at - caller.submitted_at if caller.made_at else 0.0  # the coordinator's clock, of the user's
+    entry = Entry(id=job.id, row=row, directory=caller.directory, submitted_at=job.submitted_at - ahead_s)
     entry.made_at, entry.follows, entry.copied_at = job.submitted_at, [caller.id], caller.copied_at
     entry.reopened_ns = caller.reopened_ns
     if call := job.call:

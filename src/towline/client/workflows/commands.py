@@ -2,6 +2,7 @@
 
 import datetime
 import getpass
+import math
 import os
 import re
 import signal
@@ -53,7 +54,9 @@ def sacct(queue: Queue, words: Sequence[str]) -> Answer:
     for id in sorted(id for id in ids if parse_id(id).step.isdecimal()):
         raise Refusal(f"only the job itself can ask about its step {id}. Let its script fail when the step does")
     since_at = _time_of(options.get("--starttime", "today")) if "--starttime" in options or not ids else 0.0
-    until_at = _time_of(options.get("--endtime", "now"))
+    asked_at, until_at = time.time(), _time_of(options.get("--endtime", "now"))
+    if until_at >= int(asked_at):  # every job that exists was submitted by now, whatever a clock said then
+        until_at = math.inf
     entries = queue.poll(_chooser(ids, options), since_at)
     rows = [row_now(each) for each in entries if each.state in states and each.submitted_at <= until_at]
     return tables.sacct_table(options, rows), 0
