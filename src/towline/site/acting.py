@@ -258,7 +258,9 @@ class ActingAgent:
             async with asyncio.timeout(self._queue_timeout_s):
                 await self._provider.submit(submit.request)
         except Exception as error:
-            result.error, result.refused = _describe(error), isinstance(error, QueueRefusal)
+            result.error = _describe(error)
+            if isinstance(error, QueueRefusal):
+                result.refused, result.most_nodes, result.least_nodes = True, error.most_nodes, error.least_nodes
         self._handle(result)
 
     async def _poll(self) -> None:

@@ -74,6 +74,8 @@ class SubmitResult:
     pilot: PilotId
     error: str | None = None
     refused: bool = False
+    most_nodes: int | None = None  # these two are as in `Listed`
+    least_nodes: int | None = None
 
 
 @dataclass

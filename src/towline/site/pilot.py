@@ -44,6 +44,8 @@ class Pilot:
     is_quiet: bool = False  # as last reported
     end: PilotEnd | None = None
     detail: str = ""
+    most_nodes: int | None = None  # these two are as in PilotNews, if it was refused before the queue listed it
+    least_nodes: int | None = None
     failed_hosts: list[str] = field(default_factory=list)  # as in PilotNews, beside those that the queue names
 
     @property
@@ -90,8 +92,8 @@ class Pilot:
             silent_for_s=self.silence_s(now_s) if self.is_quiet else None,
             end=self.end,
             seen_ago_s=now_s - self.seen_at_s if self.end and self.seen_at_s is not None else None,
-            most_nodes=self.listed.most_nodes if self.listed else None,
-            least_nodes=self.listed.least_nodes if self.listed else None,
+            most_nodes=self.listed.most_nodes if self.listed else self.most_nodes,
+            least_nodes=self.listed.least_nodes if self.listed else self.least_nodes,
             is_held=self.state == "queued" and bool(self.listed and self.listed.is_held),
             failed_hosts=self.failed_hosts or (self.listed.failed_hosts if self.listed and self.end else []),
             detail=self.detail,

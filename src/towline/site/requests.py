@@ -88,6 +88,7 @@ class Requests:
         pilot.submission = "accepted" if result.error is None or pilot.listed else "unsure"
         self._pilots.wants_poll = True
         if result.refused:
+            pilot.most_nodes, pilot.least_nodes = result.most_nodes, result.least_nodes
             self._pilots.end(pilot, "refused", result.error or "", now_s)
 
     def setback(self, problem: str, now_s: float) -> None:

@@ -21,6 +21,9 @@ class QueueError(Exception):
 class QueueRefusal(QueueError):
     """The queue turned a request down, and nothing was queued."""
 
+    most_nodes: int | None = None  # these two are as in `Listed`
+    least_nodes: int | None = None
+
 
 class Provider(Protocol):
     """Each call may raise QueueError or OSError, and is cancelled if it takes too long."""

@@ -21,6 +21,7 @@ from towline.protocol.providers import Listed, PilotRequest, SlurmConfig
 from towline.protocol.site import LimitsCheck
 from towline.site.providers import shell
 from towline.site.providers.base import QueueError, QueueRefusal, Site
+from towline.site.providers.slurm_groups import nodes_within_group_limits
 from towline.site.providers.slurm_limits import Limits, compare, read_limits
 from towline.site.providers.wall_times import SHORTEST_WALL_S, SHRUNK_WALL_S, WallTimes
 
@@ -47,6 +48,10 @@ _BEYOND_THE_ALLOCATION = re.compile(
 _OF_ONE_PARTITION = re.compile(r"Partition\w+|BadConstraints|(Account|QOS)NotAllowed")
 _TOO_SMALL = re.compile(r"QOSMin(Node|Cpu)\w*")
 _USER_LIMIT = re.compile(r"QOSMax\w+PerUser(Limit)?")
+_OF_SIZE = r"(Node|Cpu|Mem(ory)?|Billing|GRES)"
+_GROUP_LIMIT = re.compile(rf"(QOS|Assoc)Grp{_OF_SIZE}(Limit)?")
+# In a refusal by `sbatch`, which judges a job by itself, whatever else runs.
+_TOO_WIDE = re.compile(rf"((QOS|Assoc)?Max{_OF_SIZE}(Minutes)?Per(Job|User|Account)(Limit)?|{_GROUP_LIMIT.pattern})\b")
 _FAILED_TASKS = re.compile(r"^srun: error: ([\w.,\[\]-]+): tasks? [\d,-]+: Exited with exit code \d+$", re.MULTILINE)
 _BIRTH_S = 300.0  # for so long after its start, a pilot's output is searched for those
 _STALE_REASON_S = 90.0  # a reason may outlast its cause until Slurm's next full pass
@@ -85,6 +90,15 @@ async def limits(config: SlurmConfig) -> Limits:
     )
 
 
+def _never_starts(listed: Listed) -> str:
+    text = f"Slurm can never start it: {listed.detail}"
+    if listed.most_nodes:
+        text += f" (it may have {listed.most_nodes} nodes)"
+    if listed.least_nodes:
+        text += f" (it needs {listed.least_nodes} nodes, which `max_nodes_per_pilot` must allow)"
+    return text
+
+
 class SlurmProvider:
     def __init__(self, site: Site, config: SlurmConfig) -> None:
         self._site, self._config, self._files = site, config, shell.PilotFiles(site)
@@ -92,6 +106,7 @@ class SlurmProvider:
         self._wall_times = WallTimes()
         self._over_limit_since_s: dict[PilotId, float] = {}
         self._shortened_at_s: dict[PilotId, float] = {}
+        self._groups_fit_at_s = -math.inf
         self._born_at_s: dict[PilotId, float] = {}  # when each was first seen to have started
         self._stillborn: dict[PilotId, tuple[str, list[str]]] = {}  # what happened, and on which nodes
 
@@ -117,7 +132,22 @@ class SlurmProvider:
 
     async def submit(self, request: PilotRequest) -> None:
         self._files.prepare()
-        await self._wall_times.submit(request, self._send)
+        try:
+            await self._wall_times.submit(request, self._send)
+        except QueueRefusal as refusal:
+            if _TOO_WIDE.search(str(refusal)):
+                refusal.most_nodes = request.nodes // 2 or None
+            elif _TOO_SMALL.search(str(refusal)):
+                refusal.least_nodes = self._wider_than(request.nodes)
+            elif "Node count specification invalid" in str(refusal):  # where Slurm enforces a partition's limits
+                with contextlib.suppress(QueueError):
+                    found = await limits(self._config)
+                    refusal.most_nodes = found.nodes_per_job if found.nodes_per_job < request.nodes else None
+                    refusal.least_nodes = found.least_nodes if found.least_nodes > request.nodes else None
+            raise
+
+    def _wider_than(self, nodes: int) -> int:
+        return max(min(2 * nodes, self._site.config.max_nodes_per_pilot), nodes + 1)
 
     async def _send(self, request: PilotRequest) -> None:
         async def send(*more: str) -> None:
@@ -195,7 +225,24 @@ export SLURM_OOM_KILL_STEP=0  # the proxy must outlive a rank that runs out of m
         self._shortened_at_s = {
             id: at_s for id, at_s in self._shortened_at_s.items() if at_s > now_s() - _NEW_REASON_WITHIN_S
         }
+        await self._refuse_beyond_group_limits(listing)
         return listing
+
+    async def _refuse_beyond_group_limits(self, listing: list[Listed]) -> None:
+        """Slurm gives one reason to a pilot that waits for its group's other jobs, and to one that can never fit."""
+        waiting = [each for each in listing if each.nodes > 1 and _GROUP_LIMIT.fullmatch(each.detail)]
+        if not waiting or now_s() < self._groups_fit_at_s + _NEW_REASON_WITHIN_S:
+            return
+        self._groups_fit_at_s, widest = now_s(), max(waiting, key=lambda each: each.nodes)
+        try:
+            most_nodes = await nodes_within_group_limits(self._env, self._site.queue_name(widest.id), widest.nodes)
+        except QueueError as error:
+            return log.warning("cannot tell whether pilot %s can ever start: %s", widest.id, error)
+        # A limit that admits no node at all is how a centre pauses an account.
+        for listed in (each for each in waiting if each.nodes > most_nodes > 0):
+            listed.state, listed.end, listed.most_nodes = "ended", "refused", most_nodes
+            listed.detail = _never_starts(listed)
+            self._groups_fit_at_s = -math.inf
 
     async def _look_at_births(self, started: list[Listed]) -> None:
         """`srun` names the nodes whose tasks have failed, while the pilot's other proxies wait in vain for them."""
@@ -241,7 +288,7 @@ export SLURM_OOM_KILL_STEP=0  # the proxy must outlive a rank that runs out of m
             elif not walls_s:
                 listed.most_nodes = max(each.nodes_per_job for each in partitions if each.least_nodes <= listed.nodes)
         elif _TOO_SMALL.fullmatch(reason):
-            listed.least_nodes = max(min(2 * listed.nodes, self._site.config.max_nodes_per_pilot), listed.nodes + 1)
+            listed.least_nodes = self._wider_than(listed.nodes)
         elif _BEYOND_THE_ALLOCATION.fullmatch(reason):
             if can_be_halved:
                 walls.note_longest(asked_s / 2, _ALLOCATION_LASTS_S)
@@ -262,10 +309,7 @@ export SLURM_OOM_KILL_STEP=0  # the proxy must outlive a rank that runs out of m
                 del self._shortened_at_s[listed.id]  # Slurm has dropped the old reason, so the next one is news
         elif not may_pass:
             listed.state, listed.end = "ended", "refused"
-            narrower = f" (it may have {listed.most_nodes} nodes)" if listed.most_nodes else ""
-            listed.detail = f"Slurm can never start it: {reason}{narrower}"
-            if listed.least_nodes:
-                listed.detail += f" (it needs {listed.least_nodes} nodes, which `max_nodes_per_pilot` must allow)"
+            listed.detail = _never_starts(listed)
 
     def parse(self, text: str) -> list[Listed]:
         listing = []

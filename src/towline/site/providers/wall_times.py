@@ -1,6 +1,5 @@
 """What a provider learns, from its queue's refusals, of how long a pilot may be."""
 
-import contextlib
 import math
 import re
 from collections.abc import Awaitable, Callable
@@ -37,7 +36,7 @@ class WallTimes:
         self._until_s = 0.0
 
     async def submit(self, request: PilotRequest, send: Callable[[PilotRequest], Awaitable[None]]) -> None:
-        """Halves a pilot that is refused for its length, until one is accepted. Otherwise the refusal stands."""
+        """Halves a pilot that is refused for its length, until one is accepted. Otherwise the last refusal stands."""
         wall_s = request.wall_s and min(request.wall_s, self.longest_s)
         try:
             await send(replace(request, wall_s=wall_s))
@@ -45,7 +44,9 @@ class WallTimes:
             if not wall_s or not _MAY_BE_TOO_LONG.search(str(refusal)) or _TOO_MANY_JOBS.search(str(refusal)):
                 raise
             while (wall_s := wall_s / 2) >= SHORTEST_WALL_S:
-                with contextlib.suppress(QueueRefusal):
+                try:
                     await send(replace(request, wall_s=wall_s))
                     return self.note_longest(wall_s)
-            raise
+                except QueueRefusal as later:  # it tells what is wrong besides the length
+                    refusal = later
+            raise refusal from None
