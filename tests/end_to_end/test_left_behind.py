@@ -251,6 +251,11 @@ def test_the_folder_that_mamba_run_lists_is_there_and_empty(run):
     assert run("--", "sh", "-c", "ls ~/.cache/mamba/proc && echo listed") == "listed\n"
 
 
+def test_the_folder_that_mamba_run_lists_follows_the_users_variable(run, top):
+    lister, moved = "ls $XDG_CACHE_HOME/mamba/proc && echo listed", ["env", f"XDG_CACHE_HOME={top}/scratch/xdg/"]
+    assert run("--", "sh", "-c", lister, prefix=moved) == "listed\n"
+
+
 def test_a_directory_that_is_only_opened_fails_nothing(run, top):
     write(top, {"other/result": "other\n", "in/result": "own\n"})
     script(top / "in/go", b"#!/bin/sh -e\ntar cf $TMPDIR/all.tar -C .. in/result\ntar xOf $TMPDIR/all.tar\n")

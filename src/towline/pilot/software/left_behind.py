@@ -140,6 +140,7 @@ class LeftBehind:
     def __init__(self, bundle: Path, site: str, env: Mapping[str, str], *, has_own_system: bool) -> None:
         """`env` has the variables that the job got from its submitter."""
         self._home, self._has_own_system = env.get("HOME", "").rstrip("/") + "/", has_own_system
+        self.caches = os.path.normpath(env.get("XDG_CACHE_HOME") or f"{self._home}.cache")
         self._searched_by_site = _searched(os.environ) - _searched(env)
         self._file, self.site = bundle / SURVEY_FILE, site
         self.is_surveyed = self._file.exists()  # if not, the job runs where it was submitted

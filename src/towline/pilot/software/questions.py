@@ -131,6 +131,7 @@ class JobSoftware:
             input_path=context.launch.spec.input_path,
             stable=stable,
             fence=context.fence,
+            runs_mamba="MAMBA_USE_LOCKFILES" in context.launch.spec.env,  # see `variables` in programs/resolve.py
         )
         self._sites_files = SitesFiles(self._view, job, context.launch)
         self._starter = Starter(software, self._view, self._sites_files, bundle, context.run_dir, context.launch)

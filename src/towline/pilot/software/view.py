@@ -33,7 +33,7 @@ from towline.store.tree import MAX_LINKS, Directory, Entry, File, Symlink, is_wi
 
 # A site's program runs on the site's C library, and meets the submitter's system files only where the site lacks them.
 _FOR_ALL_PROGRAMS = re.compile(r"/(usr/(local/)?)?s?bin(/|$)|/etc/|/usr/share/zoneinfo/")
-_MAMBAS_PROCESSES = "/.cache/mamba/proc"  # `mamba run` must list this folder, and cannot make it
+_MAMBAS_PROCESSES = "/mamba/proc"  # `mamba run` must list this folder, and cannot make it
 _KERNELS = ("/proc/", "/sys/", "/dev/")
 _SHARED_MEMORY = "/dev/shm"
 
@@ -109,8 +109,10 @@ class View:
         input_path: str,
         stable: Callable[[str], str],
         fence: NoFence,
+        runs_mamba: bool,
     ) -> None:
         """`stable` gives the name of a real path on every node."""
+        self._runs_mamba = runs_mamba
         self._files, self._job, self.left_behind = files, job, left_behind
         self._fence, self.hidden = fence, HiddenPlaces(fence, left_behind)
         self._input_path, self.stable = input_path, stable
@@ -406,7 +408,9 @@ class View:
         if is_here and not (Use.READ in use and os.path.isdir(found.real)):
             return found
         if not is_here and path.endswith(_MAMBAS_PROCESSES):
-            return self._stand_in(path, path)
+            caches = path.removesuffix(_MAMBAS_PROCESSES)  # a script may have set XDG_CACHE_HOME itself
+            if self._runs_mamba or caches == self.left_behind.caches or caches.endswith("/.cache"):
+                return self._stand_in(path, path)
         if not is_here and path not in self._withheld and (setting := self.left_behind.sites_setting(path, own=own)):
             return Found("site", setting, setting)
         was = self.was(path, own=own)
