@@ -13,7 +13,7 @@ class NodePage:
     def __init__(self, run_dir: RunPath, level: int = LEVEL) -> None:
         fd = (run_dir / "node.page").open(os.O_RDWR | os.O_CREAT)
         try:
-            os.ftruncate(fd, mmap.PAGESIZE)
+            os.posix_fallocate(fd, 0, mmap.PAGESIZE)
             self._page = native.NodePage.from_buffer(mmap.mmap(fd, mmap.PAGESIZE))
         finally:
             os.close(fd)

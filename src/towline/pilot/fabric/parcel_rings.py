@@ -29,11 +29,12 @@ class ParcelRings:
         """By receiver, as records for its saved file. Call it while the ranks are parked."""
         count = len(self._local)
         rings_end = count * count * PARCEL_RING_BYTES
-        counters = self._memory[rings_end:].cast("Q")
-        consumed = counters[:: COUNTER_BYTES // 8].tolist()
-        places = (pair * PARCEL_RING_BYTES + position % PARCEL_RING_BYTES for pair, position in enumerate(consumed))
-        # A look through the mapping would allocate each ring that was never used.
+        # A look through the mapping would allocate each page that was never used, and /dev/shm may be full.
         with open(self._path.open(os.O_RDONLY), "rb") as file:
+            file.seek(rings_end)
+            counters = memoryview(file.read()).cast("Q")
+            consumed = counters[:: COUNTER_BYTES // 8].tolist()
+            places = (pair * PARCEL_RING_BYTES + position % PARCEL_RING_BYTES for pair, position in enumerate(consumed))
             stamps = memoryview(b"".join(os.pread(file.fileno(), 8, place) for place in places)).cast("Q")
         records = dict.fromkeys(self._local, b"")
         for pair, position in enumerate(consumed):

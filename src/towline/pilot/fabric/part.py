@@ -266,7 +266,7 @@ class Fabric:
         return list(map(self._step.id_of, spawned))
 
     def has_unsent(self, spawned_id: int) -> bool:
-        return self._mailboxes[self._step.rank_of(spawned_id)].to_router.has_records
+        return any(self._mailboxes[self._step.rank_of(spawned_id)].to_router.records(consume=False))
 
     def remove_spawned(self, spawned_id: int) -> None:
         """Not during a cut."""

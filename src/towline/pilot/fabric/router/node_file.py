@@ -6,13 +6,14 @@ Each pair of ranks has a byte stream, which Python never looks into. It travels 
 import contextlib
 import ctypes
 import errno
+import functools
 import itertools
 import mmap
 import os
 import secrets
 import struct
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 from towline.host.layouts import fabric as native
 from towline.host.layouts import packer
@@ -43,6 +44,7 @@ _EXCHANGES, _WAITED_NS, _PLANE, _FIRST_RING, _PEERS = _words(native.Mailbox, "ex
 _LONE_SLEEPS, _NAPPED_NS = _words(native.Mailbox, "lone_sleeps napped_ns")
 _HIGHEST_CALLS = range(*_words(native.Mailbox, "highest_calls rings"))
 _RING_WORDS, [_CONSUMED] = ctypes.sizeof(native.Ring) // 8, _words(native.Ring, "consumed")
+_NEW_MAILBOX = bytes(8 * _PEERS)  # written before it is mapped, so that a lack of room is an error and no signal
 
 _fence_lock = threading.Lock()
 
@@ -65,9 +67,11 @@ def pack_record(peer: int, data: bytes | memoryview, kind: int = 0) -> bytes:
 class Ring:
     """A ring of records. The Python side is either the ring's only writer or its only reader."""
 
-    def __init__(self, data: memoryview, consumed: memoryview, salt: int) -> None:
-        """`consumed` begins with the word that counts the bytes read."""
-        self._data = data
+    def __init__(
+        self, data: memoryview, consumed: memoryview, salt: int, is_hole: Callable[[int], bool] = lambda _: False
+    ) -> None:
+        """`consumed` begins with the word that counts the bytes read. `is_hole` takes a place in `data`."""
+        self._data, self._is_hole = data, is_hole
         self._stamps = data.cast("Q")
         self._consumed = consumed
         self._salt = salt
@@ -83,7 +87,12 @@ class Ring:
         """At most one lap. When consuming, a record's bytes are valid only until the next is asked for."""
         position = self._consumed[0]
         end = position + self._size
-        while position < end and self._stamps[(at := position % self._size) >> 3] == position ^ self._salt:
+        while position < end:
+            # A look at a page that was never written allocates it, and kills the process if /dev/shm is full.
+            if not consume and position < self._size and not position % mmap.PAGESIZE and self._is_hole(position):
+                return
+            if self._stamps[(at := position % self._size) >> 3] != position ^ self._salt:
+                return
             peer, length = _PEER_AND_LENGTH.unpack_from(self._data, at + 8)
             yield peer, self._data[at + 16 : at + 16 + length]
             position += (length + 16 + _ALIGNMENT - 1) & -_ALIGNMENT
@@ -120,6 +129,7 @@ class Mailbox:
                 memory[rings_at + index * ring_bytes :][:ring_bytes],
                 self._words[_FIRST_RING + index * _RING_WORDS + _CONSUMED :],
                 salt,
+                functools.partial(_is_hole, path, offset + rings_at + index * ring_bytes),
             )
             for index in range(RINGS)
         )
@@ -225,6 +235,10 @@ def _written_spans(path: RunPath, start: int, end: int) -> list[tuple[int, int]]
     return spans
 
 
+def _is_hole(path: RunPath, start: int, at: int) -> bool:
+    return not _written_spans(path, start + at, start + at + 1)
+
+
 def _map(path: RunPath) -> memoryview:
     with open(path.open(os.O_RDWR), "r+b") as file:
         return memoryview(mmap.mmap(file.fileno(), 0))
@@ -253,6 +267,7 @@ class NodeFile:
         unfinished = self._run_dir / "new-mailbox"
         with open(unfinished.open(os.O_WRONLY | os.O_CREAT), "wb") as file:
             file.truncate(self._mailbox_bytes)
+            file.write(_NEW_MAILBOX)
         path = self._run_dir / f"{_SPAWNED_PREFIX}{spawned_id}"
         self.mailboxes[spawned_id] = Mailbox(path, _map(unfinished), 0, *self._shape)
         unfinished.rename(path)
@@ -306,6 +321,9 @@ class NodeFile:
         with open((run_dir / NAME).open(os.O_WRONLY | os.O_CREAT | os.O_EXCL), "wb") as file:
             file.write(bytes(node)[: 8 * _MAILBOX_OF] + table)  # the table begins within the padding at its end
             file.truncate(first_at + len(local) * mailbox_bytes)
+            for index in range(len(local)):
+                file.seek(first_at + index * mailbox_bytes)
+                file.write(_NEW_MAILBOX)
         return cls(run_dir)
 
     def set_router_sleeps(self, plane: int, sleeps: bool) -> None:

@@ -155,6 +155,10 @@ class FileTable:
         self._fd = os.open(path, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600)
         weakref.finalize(self, os.close, self._fd)
         os.ftruncate(self._fd, _MORE_AT + ctypes.sizeof(_MoreFiles))
+        # A look at a page with no memory behind it kills the proxy if /dev/shm is full. So what it reads of its own
+        # accord is allocated now, but for the large tables, which are read through the descriptor.
+        intents_at = native.FileTable.write_intents.offset
+        os.posix_fallocate(self._fd, intents_at, native.FileTable.sought.offset - intents_at)
         self._memory = mmap.mmap(self._fd, _MORE_AT)
         self.header = native.FileTable.from_buffer(self._memory)  # for all but the log and the files
         self.names = NamesLock(Lock.from_buffer(self.header.names))
@@ -238,7 +242,8 @@ class FileTable:
     def take_read(self) -> Iterator[list[int]]:
         """In groups, the files whose access times reads have moved since the last call, and some read before."""
         marks = self.header.read_marks
-        for group in itertools.compress(itertools.count(), bytes(marks)):
+        seen = os.pread(self._fd, len(marks), native.FileTable.read_marks.offset)
+        for group in itertools.compress(itertools.count(), seen):
             marks[group] = 0
             slots = range(group * SLOTS_PER_MARK, (group + 1) * SLOTS_PER_MARK)
             read = (self.entry(slot) for slot in slots if self.attributes(slot).read_ns)
@@ -247,12 +252,17 @@ class FileTable:
     def take_used(self) -> Iterator[int]:
         """The files that processes have used since their marks were cleared, and those that they have ever mapped."""
         for marks in (native.FileTable.used_marks, native.FileTable.mapped_marks):
-            start = at = marks.offset
-            end = start + SLOTS + (MORE_SLOTS if self.header.more_probes else 0)
-            while at := self._memory.find(b"\1", at, end) + 1:
-                self.used_marks[slot := at - 1 - start] = 0
+            seen, at = os.pread(self._fd, SLOTS + (MORE_SLOTS if self.header.more_probes else 0), marks.offset), 0
+            while at := seen.find(b"\1", at) + 1:
+                self.used_marks[slot := at - 1] = 0
                 if (entry := self.entry(slot)).inode and not entry.flags & OUTSIDE:
                     yield entry.id
+
+    def sought(self) -> dict[bytes, int]:
+        """When the job's processes last looked for each name in vain."""
+        field = native.FileTable.sought
+        slots = type(self.header.sought).from_buffer_copy(os.pread(self._fd, field.size, field.offset))
+        return {bytes(slot.name).partition(b"\0")[0]: slot.time_ns for slot in slots if slot.time_ns}
 
     def note_deferred(self, directory: int, names: bytes) -> None:
         """Each name ends in a zero byte."""

@@ -27,6 +27,4 @@ class Sought:
 
     def so_far(self) -> dict[bytes, int]:
         """As in `Tree.sought`. A look that comes after the cut does no harm."""
-        slots = self._file_table.header.sought
-        looks = {bytes(slot.name).partition(b"\0")[0]: slot.time_ns for slot in slots if slot.time_ns}
-        return newest_looks([self.earlier, looks])
+        return newest_looks([self.earlier, self._file_table.sought()])
