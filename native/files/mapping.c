@@ -282,6 +282,14 @@ static void start_at_descriptor(int *at, const char **path) {
     *path = rest;
 }
 
+/* Lua's `os.tmpname`, which Lmod calls, gives such a name whatever TMPDIR says. It stands for a file there. */
+static int is_luas_temporary(const char *path) {
+    const struct mount *row;
+    if (strncmp(path, "/tmp/lua_", 9) || strlen(path) != strlen("/tmp/lua_XXXXXX") || strchr(path + 9, '/')) return 0;
+    if (shim_level() < SINCE_JUDGED_MODES_AND_NAMES || find_mount(path, strlen(path), &row) || row) return 0;
+    return SYS(access, path, F_OK) != 0;
+}
+
 /* Unless the program `is_using` the path, the proxy hears nothing of it, and nothing is remembered. */
 static int walk_path(int at, const char *path, enum use use, int reads, int is_using, char *out, long room) {
     if (!has_mounts() || !path || !*path) return 0;
@@ -290,6 +298,10 @@ static int walk_path(int at, const char *path, enum use use, int reads, int is_u
     path += shim_copies_prefix(path, strnlen(path, room));
     long length = strnlen(path, room);
     if (length + 4 > room) return -ENAMETOOLONG;
+    if (is_luas_temporary(path) && length + (long)sizeof ROOT_PATH "/scratch" < room) {
+        strcpy(stpcpy(out, ROOT_PATH "/scratch"), path + strlen("/tmp"));
+        return IN_MOUNT | REWRITTEN | RESOLVED;
+    }
     char shown[room], rest[room];
     struct walk walk = {.shown = shown, .rest = rest + room - length - 2, .rest_start = rest, .out = out, .room = room};
     walk.reads = reads;

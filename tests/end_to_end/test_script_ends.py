@@ -96,3 +96,13 @@ def test_mpiexec_takes_a_steps_number_which_scancel_knows(me):  # noqa: F811
         scancel $SLURM_JOB_ID.0; wait $!; echo $?; srun -N 1 -n 1 printenv SLURM_STEP_ID""",
     )
     assert me("run", "job.slurm").stdout.splitlines()[-2:] == ["137", "1"]
+
+
+def test_the_variables_of_a_call_of_qsub_replace_the_directives(me):  # noqa: F811
+    write(me, '#!/bin/sh\n#PBS -v COLD=1\necho "$COLD/$LEG"; [ $LEG ] || qsub -v LEG=2 job.slurm >id')
+    assert me("run", "job.slurm").stdout == "1/\n/2\n"
+
+
+def test_luas_temporary_file_is_in_the_jobs_scratch_folder(me):  # noqa: F811
+    write(me, "#!/bin/sh -e\n#SBATCH -n 1\nf=$(mktemp /tmp/lua_XXXXXX); echo a >$f; cat $f $TMPDIR/lua_*; rm $f")
+    assert me("run", "job.slurm").stdout == "a\na\n"

@@ -1,12 +1,15 @@
 """A step ends only for its own reasons, and all of its output arrives."""
 
+import asyncio
 import shlex
 import subprocess
 import sys
+from types import SimpleNamespace
 
 import pytest
 
 from tests.pilot.test_steps import batch, outcome, through_restarts
+from towline.pilot.lead import launched_steps
 from towline.pilot.node.memory_limits import MemoryLimits
 from towline.protocol.jobs import JobSpec, Program
 from towline.protocol.orders import Broken, Exited
@@ -153,3 +156,29 @@ async def test_a_watchdog_that_holds_lines_writes_them_and_takes_no_action(rig, 
     after = "cat copy.? | wc -l; echo rest* wrong.*"
     exited, stdout, stderr = await outcome(rig, 1, script, sites="a", inputs=inputs, after=after)
     assert (exited.failure, stdout) == (None, "2100\nrestart wrong.*\n"), stderr
+
+
+async def test_a_move_after_the_scripts_end_neither_fires_a_watchdog_nor_spares_a_monitor(rig, tmp_path):
+    script = f"""
+        touch log; tail -f log | perl -e '1 while <STDIN>; print "fired"' &
+        echo 'while sleep 0.1; do :; done' | sh &
+        exec 3> >(cat; touch {tmp_path}/ready; until [ -e {tmp_path}/go ]; do sleep 0.05; done; echo filtered)
+        srun sleep 3
+    """
+    spec = await batch(rig, 1, script, env={"TOWLINE_WRITABLE": str(tmp_path)})
+    run = rig.launch(spec, nodes := await rig.add_nodes("a"))
+    while not (tmp_path / "ready").exists():
+        await asyncio.sleep(0.05)
+    checkpoint = await run.cut()
+    await run.stop()
+    (tmp_path / "go").touch()
+    assert await rig.printed(await rig.launch(spec, nodes, checkpoint).report(Exited)) == "filtered\n"
+
+
+def test_a_steps_time_stands_still_while_its_job_cannot_run(monkeypatch):
+    own, live = SimpleNamespace(), SimpleNamespace(counted_s=0, saved=SimpleNamespace(ran_s=0))
+    steps = SimpleNamespace(_gang=SimpleNamespace(own=own))
+    monkeypatch.setattr(launched_steps, "now_s", iter([1, 2, 3, 4, 900]).__next__)
+    for own.can_run in (True, False, False, True, True):
+        ran_s = launched_steps.LaunchedSteps._run_time(steps, live)
+    assert ran_s == 4

@@ -78,6 +78,8 @@ def next_job(queue: Queue, words: Sequence[str], text: str, caller: Caller, alia
         name = own.command
     request = read_directives(name, directives, queue, caller.env, options)
     likeness, first = likeness_of(name, text, directives, request), caller.spec.first_script
+    if options.exports:  # the call's list takes the place of the directives'
+        request.exports = {}
     _take(request, list(words))
     lines = [each.text for each in own_lines(directives)]
     known = list(first.lines) if first else own.own_directives if own else []

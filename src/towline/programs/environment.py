@@ -292,7 +292,8 @@ class Shell:
     @functools.cached_property
     def _counted_steps(self) -> dict[str, list[CountedStep]]:
         scripts = {str(path): read_script(path) for path in sorted(self.code) if self.is_batch and not is_elf(path)}
-        found = {size: counted_steps(scripts, has_tasks=size != "open") for size in ("open", "cores open")}
+        given = [*self.env, *self.given]
+        found = {size: counted_steps(scripts, given, has_tasks=size != "open") for size in ("open", "cores open")}
         return {size: steps for size, steps in found.items() if steps}
 
     def settings(self, *, with_paths: bool) -> bytes:

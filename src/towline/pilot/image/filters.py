@@ -22,6 +22,7 @@ from typing import NamedTuple
 
 from towline.batch.shells import shell_among
 from towline.pilot.image.leftovers import POLL_S, let_catch_up, names_of, waits_on_pipe
+from towline.pilot.image.records import SavedFilters
 from towline.pilot.image.standard_tools import is_behind, is_idle_tool, is_tail, opens_files_for_last_lines
 from towline.pilot.process import procfs
 from towline.pilot.process.disarmed import disarm
@@ -75,9 +76,38 @@ class Filters:
         self._held: dict[int, int] = {}  # by pipe: a descriptor that keeps it from ending
         self.killed: list[str] = []
 
+    def saved(self, known_pid: Callable[[int], int]) -> SavedFilters | None:
+        """The processes must be parked. None if there is nothing to keep."""
+        if self._ended_early is None and not self._held:
+            return None
+        names = dict[int, tuple[int, int]]()
+        for pid in self._find():
+            with contextlib.suppress(OSError):
+                for fd in procfs.descriptors(pid):
+                    names[os.stat(f"/proc/{pid}/fd/{fd}").st_ino] = known_pid(pid), fd
+        early, files, held = (
+            [names[inode] for inode in inodes if inode in names]
+            for inodes in (self._ended_early or (), self._scripts_files, self._held)
+        )
+        ended_early = None if self._ended_early is None else early
+        return SavedFilters(ended_early=ended_early, scripts_files=files, held=held, left_s=self._left_s)
+
+    def restore(self, saved: SavedFilters, host_pid: Callable[[int], int]) -> None:
+        """Before the processes go on."""
+
+        def paths(names: list[tuple[int, int]]) -> dict[int, str]:
+            found = (f"/proc/{host_pid(pid)}/fd/{fd}" for pid, fd in names)
+            return {os.stat(path).st_ino: path for path in found if os.path.exists(path)}
+
+        self._ended_early = None if saved.ended_early is None else set(paths(saved.ended_early))
+        self._scripts_files, self._left_s = set(paths(saved.scripts_files)), saved.left_s
+        for pipe, path in paths(saved.held).items():
+            with contextlib.suppress(OSError):
+                self._held[pipe] = os.open(path, os.O_WRONLY | os.O_NONBLOCK)
+
     async def watch(self, ending: asyncio.Future[int], family: Callable[[], list[int]]) -> None:
         """Notes which pipes end before the script does. A monitor that was read from a here-document has one."""
-        self._ended_early, rest_s = set(), _LOOK_S
+        self._ended_early, rest_s = self._ended_early or set(), _LOOK_S
         while not (await asyncio.wait([ending], timeout=rest_s))[0]:
             began_s = time.thread_time()
             with contextlib.suppress(OSError):
@@ -90,7 +120,7 @@ class Filters:
 
     async def let_finish(self, *, outlasts_cuts: bool) -> None:
         await self._wait_while(self._work_on_last_lines, outlasts_cuts)
-        if self._to_end_for_filters():
+        if self._held or self._to_end_for_filters():
             await self._wait_while(self._work_of_tails, outlasts_cuts)
             await let_catch_up(self._find())
             while outlasts_cuts and not self._can_run():
@@ -102,7 +132,7 @@ class Filters:
         """For a rank whose other leftovers are waited for, and so are not killed. Returns the tools' names."""
         await let_catch_up(self._find())
         names = names_of(tools := list(filter(is_idle_tool, self._find())))
-        if pipes := self._pipes_behind(filter(is_tail, tools)):
+        if (pipes := self._pipes_behind(filter(is_tail, tools))) or self._held:
             await self._end_writers(tools, pipes, lambda _: False, outlasts_cuts=False)
         else:
             _kill(tools)

@@ -293,6 +293,9 @@ class Processes:
         try:
             await together(load_rank(rank, image) for rank, image in images.items())
             self._names.check_names_are_free()
+            for rank, image in images.items():
+                if image.filters:
+                    self._ranks[rank].filters.restore(image.filters, self._ranks[rank].pids.host_pid)
             self._helpers = {
                 pid for rank, entry in self._ranks.items() if self._leaves_helpers(rank) for pid in entry.pids.restored
             }
@@ -576,6 +579,8 @@ class Processes:
             exit_status=None if entry.pid in self._parked.remotes else entry.ending.result(),
             owner=entry.ids if self._context.launch.level >= Since.KEPT_OWNER_IDS else None,
         )
+        if image.exit_status is not None:
+            image.filters = entry.filters.saved(entry.pids.program_pid)
         return CapturedRank(rank, image, OpenFiles(entry.stdio, files), [])
 
     async def _capture(

@@ -202,6 +202,15 @@ class ProcessImage(Record):
     start_ticks: int | None = None  # as /proc shows it
 
 
+class SavedFilters(Record):
+    """What `filters.py` knows of an ended script. Each file is named by a process and its descriptor."""
+
+    ended_early: list[tuple[int, int]] | None
+    scripts_files: list[tuple[int, int]]
+    held: list[tuple[int, int]]
+    left_s: float
+
+
 class RankImage(Record):
     version: int
     cpu_flags: list[str]
@@ -222,6 +231,7 @@ class RankImage(Record):
     borrowed_names: list[bytes] = []  # those of `shared_memory_names` that the job may change, but did not make
     owner: tuple[int, int] | None = None  # the user and group ids that it knows
     memfd_seals: dict[int, int] = {}
+    filters: SavedFilters | None = None
 
 
 class NodeImages(Record):

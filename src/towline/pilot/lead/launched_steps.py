@@ -38,6 +38,7 @@ from towline.protocol.steps import FIRST_LAUNCHED, MAIN, Inherited, Step, StepRe
 _LONG_POLL_S = 30.0
 _LAUNCHER_CHECK_S = _LIMIT_CHECK_S = 0.25
 _WAITING_PER_CHECK = 16  # with more launchers in the queue, each is looked for less often
+_LONGEST_CHECK_S = 2.0  # after a longer time between two checks, the whole node has stood still
 _FEED_BYTES = 1 << 20
 _KILLED_STATUS = 137  # as from srun, whose ranks get SIGKILL
 _CANCELLED = Failure(text="it was cancelled before its start", exit_status=_KILLED_STATUS)
@@ -83,7 +84,7 @@ class _Live:
     is_abandoned: bool = False  # its launcher has gone
     is_launcher_idle: bool = False  # it has followed every instruction that it was given
     signals_sent: int = 0
-    began_s: float = 0.0  # on this node's clock, as if it had always run here
+    counted_s: float = 0.0  # when its `ran_s` was last brought up to date
     outlets: Outlets | None = None  # once it has its slots
     processes: dict[int, list[int]] = field(default_factory=dict)  # by node
     collected: dict[int, int] = field(default_factory=dict)  # by node: how many pieces of output it has given
@@ -300,7 +301,7 @@ class LaunchedSteps:
         by_node = enumerate(step.ranks_by_node(node.ranks for node in self._gang.launch.nodes))
         live.processes = {node: list(map(step.id_of, ranks)) for node, ranks in by_node if ranks}
         live.collected = dict.fromkeys(live.processes, 0)
-        live.outlets, live.began_s = Outlets(step, StepPlaces(step, self._spec)), now_s() - live.saved.ran_s
+        live.outlets, live.counted_s = Outlets(step, StepPlaces(step, self._spec)), now_s()
 
     async def _ask_nodes(self, live: _Live, request: gang.Request, reply: Any = None) -> list[Any]:
         return await self._gang.ask_some(live.processes, request, reply)
@@ -322,7 +323,7 @@ class LaunchedSteps:
             if saved.words and (marks := self._gang.own.steps.processes.model_marks):
                 await marks.note_start(saved.words.place)
             await self._ask_nodes(live, gang.Begin(step=step, read_to=dict(saved.input.read_to)))
-            saved.step, live.began_s = step, now_s()
+            saved.step, live.counted_s = step, now_s()
         live.changes.notify()
         self._around.on_start()
 
@@ -343,9 +344,15 @@ class LaunchedSteps:
             self._may_fit.set()
             self._around.on_end(killed)
 
+    def _run_time(self, live: _Live) -> float:
+        """Only time in which the job can run counts. It is true only of a step with a limit, which is checked often."""
+        before_s, live.counted_s = live.counted_s, now_s()
+        live.saved.ran_s += min(live.counted_s - before_s, _LONGEST_CHECK_S) * self._gang.own.can_run
+        return live.saved.ran_s
+
     def _time_left(self, live: _Live) -> tuple[float, Failure]:
         """Until its launcher's flags end it, and the failure that it then gets."""
-        saved, request, ran_s = live.saved, live.saved.request, now_s() - live.began_s
+        saved, request, ran_s = live.saved, live.saved.request, self._run_time(live)
         if saved.first_end_s is None and any(state.has_ended_rank for state in self._states_of(live)):
             saved.first_end_s = ran_s
         limit_s = request.limit_s or math.inf
@@ -370,10 +377,10 @@ class LaunchedSteps:
                 async with self._around.between_cuts():
                     await self._signal_ranks(live, due[0])
                     del due[0]
-            if saved.request.grace_s and not saved.warned_s and 0 < saved.request.limit_s <= now_s() - live.began_s:
+            if saved.request.grace_s and not saved.warned_s and 0 < saved.request.limit_s <= self._run_time(live):
                 async with self._around.between_cuts():
                     await self._signal_ranks(live, SIGTERM)
-                    saved.warned_s = now_s() - live.began_s
+                    saved.warned_s = self._run_time(live)
             await live.changes.until(
                 lambda: live.is_cancelled or saved.signals or saved.cancel_signals or self._has_ended(live),
                 _LIMIT_CHECK_S if saved.request.limit_s or saved.request.wait_s else None,
@@ -478,7 +485,7 @@ class LaunchedSteps:
         await together(self._drain(live, step, node) for live, step in running for node in live.processes)
         begun = [gang.Begin(step=step, read_to=dict(live.saved.input.read_to)) for live, step in running]
         for live, _ in running:
-            live.saved.ran_s = now_s() - live.began_s
+            self._run_time(live)
         is_running = self._gang.own.is_running
         self._pending = {number: each for number, each in self._pending.items() if is_running(each.call.launcher)}
         launched = [live.saved for live in self._live.values()]
