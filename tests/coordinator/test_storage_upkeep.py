@@ -349,3 +349,23 @@ def test_only_an_output_is_asked_to_be_hashed_afresh(monkeypatch):
     job = scene.submit(steps=60, checkpoint_every_s=10)
     scene.settle()
     assert [root for root in asked if asked[root]] == [scene.record(job).output] and len(asked) > 2
+
+
+@pytest.mark.parametrize("stranded", ["cut", "output"])
+def test_other_sites_go_on_deleting_while_one_is_away_with_the_only_copy_of_a_root(stranded):
+    scene = Scene(compute="c")
+    old = scene.submit(steps=2)
+    scene.settle()
+    garbage = scene.record(old).output
+    job = scene.submit(ranks=4, steps=40, checkpoint_every_s=10 if stranded == "cut" else 1000)
+    scene.until(lambda: scene.record(job).checkpoints if stranded == "cut" else scene.record(job).ranks == "running")
+    for site in "ab":
+        scene.faults.strike("storage_down", site, 70)
+    scene.until(lambda: scene.record(job).candidates if stranded == "cut" else scene.record(job).exit, 70)
+    scene.faults.strike("site_cut_off", "c", 70 + 12 * TIMING.patience_s)
+    scene.wait(75)
+    assert any(garbage in scene.stores.chunks_at(site) for site in "ab")
+    scene.checker._commits._judge_archived = scene.checker.swept = lambda *_: None  # its users remove nothing
+    scene.ask(api.Remove(ids=[old]))
+    scene.until(lambda: all(garbage not in scene.stores.chunks_at(site) for site in "ab"), 10 * TIMING.patience_s, 1)
+    scene.until(lambda: scene.status(job).state == "completed", 20 * TIMING.patience_s, 1)

@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.coordinator.test_deliveries import DeliveringScene
 from tests.support.scene import Scene
 from towline.protocol import api
 from towline.protocol.base import Refusal
@@ -39,3 +40,11 @@ def test_a_loss_that_the_records_do_not_show_yet_is_found():
 def test_only_an_admin_may_ask():
     with pytest.raises(Refusal, match="only an admin"):
         Scene().ask(api.CheckStores(), Identity("user", "guest"))
+
+
+def test_a_site_is_needed_until_the_jobs_that_deliver_there_have_ended(monkeypatch):
+    scene = DeliveringScene(monkeypatch)
+    scene.until_checkpoints(job := scene.submit(), 1)
+    assert [scene.ask(api.CheckStores(leaving=[site])).delivering for site in "ab"] == [[job], []]
+    scene.until_shown(job, "completed")
+    assert not scene.ask(api.CheckStores(leaving=["a"])).delivering

@@ -105,6 +105,8 @@ class Rollout:
             )
         self._require_witnesses()
         self._require_sound_stores()
+        if self._health.is_led and (leaving := sorted(losing.intersection(change.leaving))):
+            service.require_no_deliveries(self._earlier, leaving)
         if losing:
             self._tell(f"checking that what is stored at {', '.join(sorted(losing))} has other copies")
             service.require_other_copies(self._earlier, sorted(losing))

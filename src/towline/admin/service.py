@@ -116,6 +116,15 @@ def require_other_copies(home: Home, sites: list[str]) -> None:
     )
 
 
+def require_no_deliveries(home: Home, leaving: list[str]) -> None:
+    if jobs := _ask(home, api.CheckStores(leaving=leaving), api.StoresChecked).delivering:
+        raise Refusal(
+            f"the edit takes out {' and '.join(leaving)}, but jobs that have not ended, such as {', '.join(jobs)}, may "
+            "need files that are delivered there, of which the stores keep no copy. Nothing has been changed. Undo "
+            f"that edit until those jobs have ended, and you have fetched what you need. {IF_GONE}"
+        )
+
+
 def _check(home: Home, sites: list[str]) -> api.StoresChecked:
     request = api.CheckStores(without=sites, token=secrets.token_hex(8))
     while (found := _ask(home, request, api.StoresChecked)).is_auditing:

@@ -39,7 +39,11 @@ async def list_delivered(
 
 async def read_in_place(fleet: Fleet, address: str) -> Data:
     piece, errors = Piece.at(address), list[StoreError]()
-    for server in fleet.ranked(piece.site, piece.digest):
+    try:
+        servers = fleet.ranked(piece.site, piece.digest)
+    except StoreError as error:  # the site has been taken out
+        servers, errors = [], [error]
+    for server in servers:
         try:
             found = await server.fetch(ReadInPlace(address=address))
         except StoreError as error:

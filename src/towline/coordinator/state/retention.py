@@ -129,6 +129,12 @@ class Retention:
             if root:
                 live[root] = list(dict.fromkeys([*live.get(root, replication.holders(root)), *sites]))
 
+        written_at: dict[Digest | None, list[str]] = {}  # of the cuts and outputs that may not have counted
+
+        def note_written(root: Digest | None, sites: list[str]) -> None:
+            note(root, sites)
+            written_at.setdefault(root, []).extend(sites)
+
         ended: dict[Digest, list[str]] = {}  # kept only where they are whole
         holds = [Hold.of_upload(name) for name, upload in tables.uploads.items() if upload.refusal is None]
         being_read: set[Digest | None] = set(tables.pins)
@@ -151,9 +157,9 @@ class Retention:
                 note(root)
             for candidate in job.candidates:
                 if not replication.turns_away(site, candidate.sources):  # else only while it is being copied there
-                    note(candidate.root, candidate.sources)
+                    note_written(candidate.root, candidate.sources)
             if job.exit and job.exit.root not in withdrawn:
-                note(job.exit.root, job.exit.sources)
+                note_written(job.exit.root, job.exit.sources)
             if (incarnation := job.incarnation) and not incarnation.closed:
                 # A failed cut's hold has ended too. The lead builds no later cut on a cut that it could not store.
                 answered = max(incarnation.stored_cut, incarnation.answered_cut)
@@ -163,7 +169,7 @@ class Retention:
                     being_read.update([incarnation.resume, *tables.specs[job.id].roots])
                 note(incarnation.resume)
                 if not replication.turns_away(site, incarnation.stored_sites):
-                    note(incarnation.stored_root, incarnation.stored_sites)
+                    note_written(incarnation.stored_root, incarnation.stored_sites)
         for side in tables.removed_side_jobs.values():
             ended.update((root, replication.holders(root)) for root in side.roots)
         for root in [root for root in archived.others if root not in live and root not in ended]:
@@ -188,6 +194,18 @@ class Retention:
             holds=holds,
             lasting=[root for root in lasting if root not in changing and root not in archived],
             archived=packed,
+            stranded=[root for root, sites in written_at.items() if root and self._is_stranded(root, sites, site)],
+        )
+
+    def _is_stranded(self, root: Digest, sources: list[str], site: str) -> bool:
+        """Once a root has counted, its copies may be damaged, and a stray part at any site what its repair needs."""
+        if site in sources or root in self._tables.copies:
+            return False
+        long_ago_s = self._context.now_s - self._context.timing.patience_s
+        return any(
+            (storage.server_left_s if storage.down_since_s is None else storage.down_since_s) < long_ago_s
+            for storage in filter(None, map(self._replication.storage.get, sources))
+            if not storage.reachable or storage.usage.servers_down
         )
 
     def _close_gone_incarnations(self) -> None:

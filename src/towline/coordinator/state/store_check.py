@@ -25,7 +25,7 @@ class StoreCheck:
         storage, leaving = self._replication.storage, set(request.without)
         absent = [site for site, each in storage.items() if not each.has_all_servers]
         if not leaving:
-            return StoresChecked(absent=absent)
+            return StoresChecked(absent=absent, delivering=self._delivering_to(set(request.leaving)))
         if request.token != self._token:
             self._token, self._asked_s = request.token, self._context.now_s
             self._maintenance.audit_all()
@@ -38,6 +38,21 @@ class StoreCheck:
         sound = {site for site in others if (audits[site] or has_excuse) and storage[site].replaced_at_s is None}
         count, jobs = self._dependents(leaving, sound)
         return StoresChecked(absent=absent, last_copies=count, jobs=sorted(jobs, key=int)[:_MOST_NAMED])
+
+    def _delivering_to(self, sites: set[str]) -> list[JobId]:
+        """The stores drop delivered files, so the job and its branches read them from their destination."""
+        tables = self._context.tables
+
+        def may_read_there(name: JobId) -> bool:
+            if name not in tables.jobs:
+                return False
+            spec = tables.specs[name]
+            parents = (each.parent for each in spec.branchings[-1:] if int(each.parent) < int(name))
+            return any(each.site in sites for each in spec.deliveries) or any(map(may_read_there, parents))
+
+        jobs = tables.jobs.values() if sites else ()
+        unended = [job.id for job in jobs if job.outcome is None or job.awaits_delivery(tables.specs[job.id])]
+        return sorted(filter(may_read_there, unended), key=int)[:_MOST_NAMED]
 
     def _dependents(self, leaving: set[str], sound: set[str]) -> tuple[int, set[JobId]]:
         """How many roots have no sound copy elsewhere, and some of their jobs. The archive is judged by its groups."""

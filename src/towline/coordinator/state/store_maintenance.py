@@ -52,6 +52,14 @@ class _Chores:
     told: StorageChanged | None = None
 
 
+def _some(jobs: list[str]) -> str:
+    return " ".join(jobs[:_MOST_NAMED]) + (" ..." if len(jobs) > _MOST_NAMED else "")
+
+
+def _uncounted_roots(job: Job) -> list[Digest]:
+    return [each.root for each in job.candidates] + ([job.exit.root] if job.exit else [])
+
+
 class StoreMaintenance:
     def __init__(self, context: Context, replication: Replication) -> None:
         self._context = context
@@ -283,9 +291,13 @@ class StoreMaintenance:
         ruined = [job.id for job in owners if job.output is None or job.output in missed]
         storage.notices.pop("garbage", None)
         if result.obstacle:
+            writers = [job for job in jobs if missed.intersection(_uncounted_roots(job))]
+            blocking = list(dict.fromkeys(job.id for job in owners + writers))
             storage.notices["garbage"] = f"nothing is deleted while a manifest cannot be read: {result.obstacle}"
+            if blocking:
+                storage.notices["garbage"] += f". Mend that store, or cancel and remove job {_some(blocking)}"
         elif ruined:
-            names = " ".join(ruined[:_MOST_NAMED]) + (" ..." if len(ruined) > _MOST_NAMED else "")
+            names = _some(ruined)
             storage.notices["garbage"] = (
                 f"older data is not deleted, since no site has a manifest that may name it: `towline remove {names}` "
                 "gives that up"
