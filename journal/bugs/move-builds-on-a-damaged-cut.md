@@ -1,4 +1,4 @@
-# A move can build on a cut that a disk has damaged in silence
+# A hurried move can build on a cut that a disk has damaged in silence
 
 What is left of [move-builds-on-a-dead-servers-cut](move-builds-on-a-dead-servers-cut.md), named by the model that found it.
 
@@ -10,6 +10,10 @@ while its ranks stand still, and one that races a notice could miss its end with
 **Tried and undone.** A move hashed them for up to a quarter of the time that its pilots had left, and wrote a damaged cut again. That found the damage, but held back
 the report of a written cut, so [a plain preemption lost it](notice-during-move-hashing-loses-work.md).
 
-**Not tried.** Report the cut first, and hold back only the stop while it is hashed. That needs a second report from the pilot, and each move would still stand still for the reading.
+**Narrowed.** A move with time to spare that builds on a cut which has not counted now leaves as [a drained job does](../drains.md). Its cut is reported at once, and its ranks stay parked until that counts.
+If the copy finds damage, they are cut again in full. A notice or a near wall limit ends the wait, and a wait that has failed is not repeated at once.
+The cost is that such a job holds its slots during the copy, so a job that displaces it starts that much later.
 
-**Test.** `tests/known_issues/test_nodes.py`.
+What is left is a move under notice or near its wall limit, and one whose copy is put off because the link or the storage is busy. Holding the latter's slots for its whole wait was not tried.
+
+**Tests.** `test_a_move_with_time_to_spare_...` in `tests/coordinator/test_wanted_cuts.py`, and for what is open `tests/known_issues/test_nodes.py`.

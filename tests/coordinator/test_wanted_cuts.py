@@ -1,5 +1,6 @@
 """Whoever wants a cut gets one if enough stores can take it, and a drain costs no work. All is simulated."""
 
+import asyncio
 import random
 
 import pytest
@@ -7,6 +8,7 @@ from msgspec.structs import replace
 
 from tests.coordinator.test_unasked_cuts import steps_lost
 from tests.coordinator.test_uncut_steps import saved_steps
+from tests.simulation.users import User, Wish
 from tests.simulation.world import TIMING
 from tests.support.scene import Scene
 from towline.coordinator.state.tied_events import stands_at_checkpoint
@@ -111,3 +113,32 @@ def test_a_hold_beside_periodic_cuts_leaves_no_work_that_seems_lost():
         scene.until(lambda: (status := scene.status(job)).state == "queued" and not status.saving)
         assert stands_at_checkpoint(scene.record(job)), turn
         scene.ask(api.Steer(action="release", ids=[job]))
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_a_move_with_time_to_spare_costs_no_work_if_the_cut_that_it_builds_on_is_damaged(is_damaged, monkeypatch):
+    scene = Scene("ab", compute="b")
+    wishes = [Wish(ranks=4, steps=2000, checkpoint_every_s=100), Wish(ranks=4, steps=5)]
+    scene.users.append(user := User(scene, "ada", wishes))
+    scene.until(lambda: scene.gangs and scene.gangs[0].steps >= 5)
+    job, other = user.jobs
+
+    async def make_durable(*arguments, plain=StoreAdmin.make_durable, **options):
+        while not may_copy:
+            await asyncio.sleep(0.1)
+        return await plain(*arguments, **options)
+
+    may_copy = False
+    monkeypatch.setattr(StoreAdmin, "make_durable", make_durable)
+    scene.until(lambda: scene.record(job).candidates)
+    scene.ask(api.SetPriority(ids=[other], priority=5))
+    scene.until(lambda: len(scene.record(job).candidates) == 2)
+    assert scene.record(job).incarnation.stay_parked
+    earlier, last = (set(scene.stores.contents[each.root].chunks) for each in scene.record(job).candidates)
+    reused = (earlier & last) - set(scene.stores.contents[user.specs[0].inputs].chunks)
+    assert reused
+    for chunk in sorted(reused) if is_damaged else ():
+        for server in scene.servers_with(chunk):
+            scene.stores.destroy(server, [chunk], silently=True)
+    may_copy = True
+    assert steps_lost(scene, job) == 0

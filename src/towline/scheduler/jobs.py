@@ -81,6 +81,7 @@ class Cut:
     asked_s: float
     parked: bool = False
     stops_once_counted: bool = False  # until then the ranks run on, so that losing the storage loses no work
+    builds_on_uncounted: bool = False  # it may name chunks that have one copy, which nobody has read back
     at_boundary: bool = False
     size_bytes: float = 0.0  # once it is stored
     new_bytes: float = 0.0  # of those, what no earlier cut had written

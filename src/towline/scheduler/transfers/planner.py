@@ -13,7 +13,7 @@ from towline.scheduler.instructions import UnparkJob
 from towline.scheduler.jobs import Cut, Job
 from towline.scheduler.sites import Site
 from towline.scheduler.state import State
-from towline.scheduler.transfers import rates
+from towline.scheduler.transfers import rates, rescue
 from towline.scheduler.transfers.boundaries import Boundaries
 from towline.scheduler.transfers.copies import Copies
 from towline.scheduler.transfers.departures import Departures
@@ -107,7 +107,7 @@ class Transfers:
         elif job.departure and job.departure.optional:
             cuts.tries_without_room += 1
             state.call_off_departure(job)
-        cut.stops_once_counted &= not cut.parked or drains.is_draining(job)
+        cut.stops_once_counted &= not cut.parked or rescue.stays_parked(state, job, cut)
         if job.phase != "running":
             job.progress.base_s = cuts.stored_s
         elif cut.parked and cut.stops_once_counted:

@@ -7,9 +7,9 @@ That goes by the rate which the storage has shown, and not by a hope. If it is f
 import heapq
 
 from towline.protocol.transfers import Urgency
-from towline.scheduler import costs
+from towline.scheduler import costs, drains
 from towline.scheduler.estimates import TELLING_BYTES
-from towline.scheduler.jobs import Job
+from towline.scheduler.jobs import Cut, Job
 from towline.scheduler.sites import Site
 from towline.scheduler.state import State
 
@@ -24,6 +24,15 @@ HOPELESS = 2  # a cut is hopeless if it needs this many times the time that is l
 
 def is_warned(job: Job) -> bool:
     return job.gang is not None and any(pilot.warned for pilot in job.gang.pilots)
+
+
+def stays_parked(state: State, job: Job, cut: Cut) -> bool:
+    """Whether the ranks are stopped only once their cut counts. Its copy finds damage that would else cost the work."""
+    if drains.is_draining(job):
+        return True
+    if not (cut.builds_on_uncounted and job.departure and job.gang and job.phase == "running"):
+        return False
+    return urgency(state, job) == Urgency.MOVE and state.can_count(job)
 
 
 def urgency(state: State, job: Job) -> Urgency:
