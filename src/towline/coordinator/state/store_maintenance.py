@@ -57,7 +57,7 @@ def _some(jobs: list[str]) -> str:
 
 
 def _uncounted_roots(job: Job) -> list[Digest]:
-    return [each.root for each in job.candidates] + ([job.exit.root] if job.exit else [])
+    return [each.root for each in job.candidates] + ([job.exit.root] if job.exit and job.exit.root else [])
 
 
 class StoreMaintenance:
