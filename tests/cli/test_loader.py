@@ -35,3 +35,17 @@ def test_on_one_machine_the_jobs_own_library_path_chooses_the_build(towline, tmp
     places = "/nowhere", tmp_path / "chosen", "/usr/lib/x86_64-linux-gnu", f"{tmp_path}/linked:{tmp_path}/chosen"
     script = "; ".join(f"LD_LIBRARY_PATH={place} ./model" for place in places)
     assert towline("run", "-n", 1, "--", "sh", "-c", script).stdout.split() == ["linked", "chosen", "system", "linked"]
+
+
+def test_a_link_on_the_library_path_leads_to_the_build_that_was_submitted(towline, tmp_path):
+    build(tmp_path, "v1/libtides.so", 'char made[] = "submitted";', "-shared")
+    source = "extern char made[];\nint main(void) { puts(made); }"
+    build(towline.cwd, "model", source, f"-L{tmp_path}/v1", "-ltides", f"-Wl,-rpath,{tmp_path}/v1")
+    script = f"until [ -e go ]; do sleep 0.1; done; LD_LIBRARY_PATH={tmp_path}/$(echo current) ./model"
+    (tmp_path / "current").symlink_to("v1")
+    towline("submit", "-n", 1, "--", "sh", "-c", script)
+    build(tmp_path, "v1/libtides.so", 'char made[] = "rebuilt..";', "-shared")
+    (towline.cwd / "go").touch()
+    towline("put", "last", "go")
+    towline("wait", "last")
+    assert towline("logs", "last").stdout.split() == ["submitted"]

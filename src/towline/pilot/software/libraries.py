@@ -142,8 +142,11 @@ class Search:
             await self._note_tried(path)
             found, links = self.view.peek(path, own=self.own)
             self.looked_in_job |= self.view.may_change(found, links)
-            if found.where != "site" or (path in searched and self._is_submitters_own(found)):
+            if found.where != "site":
                 if library := await self._try(name, path, user):
+                    return library
+            elif path in searched and self._is_submitters_own(found):
+                if library := await self._try(name, self._copied_as(path), user):
                     return library
             elif (was := self.view.was(found.shown, own=self.own)) is Was.FILE and path not in system:
                 if not os.path.exists(found.real) and self._has_sites_build(name, user):
@@ -176,6 +179,12 @@ class Search:
         if left_behind.is_surveyed or self.software.version == 1 or left_behind.is_searched_by_site(found.shown):
             return False
         return os.path.exists(found.real)
+
+    def _copied_as(self, path: str) -> str:
+        """Links that the job did not bring may lead to a file that it did, and that has changed since."""
+        directory, name = os.path.split(path)
+        resolved = os.path.join(os.path.realpath(directory), name), os.path.realpath(path)
+        return next((each for each in resolved if self.view.peek(each, own=self.own)[0].where != "site"), path)
 
     def _submitter_had(self, path: str) -> bool:
         if not self.view.left_behind.is_surveyed:
