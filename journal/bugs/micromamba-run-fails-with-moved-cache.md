@@ -4,7 +4,7 @@ Found by a model testing the clients. It could not list `$XDG_CACHE_HOME/mamba/p
 
 **Cause.** [The empty folder](mamba-run-wants-a-lock.md) was shown only below `.cache`.
 
-**Fix.** It is also shown below the submitter's `XDG_CACHE_HOME`. A node does not see what a script exports, so a job that is seen to call `mamba run` gets it below any folder.
+**Fix.** It is also shown below the submitter's `XDG_CACHE_HOME`. A node does not see what a script exports, so a job that is seen to call `mamba run` gets it below any folder. The file by which it tests whether it can write there is refused without failing the job, whatever the cache's name.
 
 **Rejected.** Showing every missing `mamba/proc` as empty to all jobs, which could hide a user's data of that name.
 

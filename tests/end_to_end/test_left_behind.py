@@ -254,6 +254,8 @@ def test_the_folder_that_mamba_run_lists_is_there_and_empty(run):
 def test_the_folder_that_mamba_run_lists_follows_the_users_variable(run, top):
     lister, moved = "ls $XDG_CACHE_HOME/mamba/proc && echo listed", ["env", f"XDG_CACHE_HOME={top}/scratch/xdg/"]
     assert run("--", "sh", "-c", lister, prefix=moved) == "listed\n"
+    probe = "echo >$XDG_CACHE_HOME/mamba/proc/.mamba-is-writable-check-delete-me || echo read-only"
+    assert run("--", "sh", "-c", probe, prefix=moved) == "read-only\n"
 
 
 def test_a_directory_that_is_only_opened_fails_nothing(run, top):

@@ -54,6 +54,7 @@ _REBUILT_CACHE = (
 KNOWN_CACHE = re.compile(
     rf".*/({_REBUILT_CACHE}|compiled/v\d+\.\d+)(/.*)?|/var/cache/(ldconfig|man)(/.*)?"
     r"|.*/\.(cache|config)/(matplotlib|astropy|yt|ipython|jupyter|pulse|ibus|procps|Kitware|ParaView|conda|mamba)"
+    r"|.*/mamba/proc/\.mamba-is-writable-check-delete-me"  # wherever XDG_CACHE_HOME leads
 )
 # What describes the machine that a program runs on. It is always the site's, and may be absent there.
 MACHINES_PATH = re.compile(
