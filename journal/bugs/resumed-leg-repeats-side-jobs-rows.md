@@ -8,7 +8,7 @@ Found by a model that tried to break the fixes. A leg submits a side job, is sav
 
 **Fix.** A job that a rerun submits is a rerun of the job that an earlier try submitted with the same call (`coordinator/state/repeated_calls.py`). So its lines replace that job's, with or without `--from-checkpoint`. A fetch knew an earlier try by its equal inputs, which these two lack, so the status now says when each try was submitted.
 
-Not submitting the side job again was rejected: it had worked on the failed leg's files. So was matching calls by their order, since a rerun that skips a finished case would then replace that case's rows with another's.
+Not submitting the side job again was rejected: it had worked on the failed leg's files. So was matching calls by their order, since a rerun that skips a finished case would then replace that case's rows with another's. Comparing all variables failed too, since some differ from try to try. Only those count that tell the old calls apart, unless one of those has been removed.
 
 A model that tried to break the fix found that the fetch of a late leg still added the lines of earlier legs whose first tries the directory had had. That now needs `--replace` or `--append`: see `test_the_last_leg_of_a_rerun_does_not_add_the_first_legs_lines_again`.
 

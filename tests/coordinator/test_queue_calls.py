@@ -140,7 +140,9 @@ def test_a_reruns_calls_repeat_only_the_jobs_that_were_asked_for_alike(scene):
         scene.calls.clear()
         for name, case in cases:
             queue = QueueJob(queue="slurm", alias=alias_of("2", len(scene.calls)), follows={CALLER: "any", "1": "ok"})
-            spec = replace(scene.users[0].specs[0], queue=queue, name=name, env={"CASE": case})
+            spec = replace(
+                scene.users[0].specs[0], queue=queue, name=name, env={"CASE": case, "NOW": str(scene.kernel.now_s)}
+            )
             scene.calls.append(pack(SubmitCall(spec=spec), scene.calls))
 
     submit(("work", "a"), ("work", "b"), ("rescue", ""), ("plot", "monday"))
@@ -151,3 +153,9 @@ def test_a_reruns_calls_repeat_only_the_jobs_that_were_asked_for_alike(scene):
     assert [tables.jobs[str(job)].rerun_of for job in range(8, 12)] == [["4"], [], [], ["6"]]
     tables = run_caller(scene, *scene.ask(api.Rerun(key="third", ids=["2"]), user))
     assert [tables.jobs[str(job)].rerun_of for job in range(12, 15)] == [["2", "7"], ["4", "8"], ["9"]]
+    submit(("year", "1"), ("year", "2"))
+    run_caller(scene, *scene.ask(api.Rerun(key="fourth", ids=["2"]), user))
+    scene.removed.add("18")
+    scene.ask(api.Cancel(ids=["18"])), scene.wait(3), scene.ask(api.Remove(ids=["18"]))
+    tables = run_caller(scene, *scene.ask(api.Rerun(key="fifth", ids=["2"]), user))
+    assert [tables.jobs[job].rerun_of for job in ("21", "22")] == [[], ["19"]]

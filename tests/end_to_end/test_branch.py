@@ -183,6 +183,7 @@ def test_a_copy_of_a_changed_file_counts_only_if_it_is_read(client, spin_up, tmp
     ]
     read = ["cp nml used; srun cat nml", "cp nml in; srun sh -c '[ $PMI_RANK != 3 ] || cat in'", "gzip -c nml | zcat"]
     read += ["cp nml in; cat in; rm in", "tar czf a.tgz nml; tar xzOf a.tgz", "cp nml late", "cp nml a; cp a b; cat b"]
+    read += ["cp nml c; cat c; cp -p job c", "cp -p nml c; cat c; cp -p nml c"]
     for number, way in enumerate(ways := unread + read):
         (tmp_path / f"in/way{number}").write_text(f"{way}\n")
     (tmp_path / "in/nml").write_text("{member}\n"), (tmp_path / "in/late").touch()

@@ -18,6 +18,8 @@ from towline.protocol.queue_calls import MOST_CALLS, caller_of, is_alias
 
 _NUMBER = re.compile(rb"\d+")
 
+_Variables = dict[str, bytes | None]  # the hash of each value
+
 
 class EarlierCalls:
     """Those of one job's earlier tries. `made_by` gives the jobs of a caller's call."""
@@ -25,12 +27,17 @@ class EarlierCalls:
     def __init__(self, tables: Tables, caller: Job, made_by: Callable[[JobId, int], list[JobId]]) -> None:
         self._tables, self._caller, self._made_by = tables, caller.id, made_by
         self._repeated = {old for jobs in self._calls_of(caller.id) for job in jobs for old in job.rerun_of}
-        self._tries: dict[JobId, dict[bytes, list[tuple[bytes, list[JobId]]]]] = {}  # the newest first
+        self._tries: dict[JobId, dict[bytes, list[tuple[_Variables, list[JobId]]]]] = {}  # the newest first
         for name in reversed(caller.rerun_of):
             calls = self._tries[name] = defaultdict(list)
-            for jobs in filter(None, self._calls_of(name)):
+            for jobs in filter(None, made := list(self._calls_of(name))):
                 command, variables = _hashes_of(tables.specs[jobs[0].id], {})
                 calls[command].append((variables, [job.id for job in jobs]))
+            for alike in calls.values():
+                telling = {key for variables, _ in alike for key in variables}
+                if all(made):  # or else any of them may tell a call from one whose jobs have been removed
+                    telling = {key for key in telling if len({variables.get(key) for variables, _ in alike}) > 1}
+                alike[:] = [({key: variables.get(key) for key in telling}, ids) for variables, ids in alike]
 
     def _calls_of(self, name: JobId) -> Iterator[list[Job]]:
         caller = self._tables.jobs.get(name)
@@ -40,17 +47,18 @@ class EarlierCalls:
     def take(self, spec: JobSpec) -> dict[int | None, Job]:
         """The jobs that this call repeats, by member. Variables count only where they tell two calls apart."""
         for name, calls in self._tries.items():
-            for ids in ({}, {self._caller: name}):
-                command, variables = _hashes_of(spec, ids)
-                for theirs, names in (alike := calls.get(command, [])):
-                    if names[0] not in self._repeated and (theirs == variables or len(alike) == 1):
+            readings = [_hashes_of(spec, ids) for ids in ({}, {self._caller: name})]
+            for command, _ in readings:
+                for theirs, names in calls.get(command, []):
+                    agree = (any(ours.get(key) == value for _, ours in readings) for key, value in theirs.items())
+                    if names[0] not in self._repeated and all(agree):
                         jobs = list(filter(None, map(self._tables.jobs.get, names)))
                         self._repeated.update(names, *(job.rerun_of for job in jobs))
                         return {self._tables.specs[job.id].member: job for job in jobs}
         return {}
 
 
-def _hashes_of(spec: JobSpec, ids: dict[JobId, JobId]) -> tuple[bytes, bytes]:
+def _hashes_of(spec: JobSpec, ids: dict[JobId, JobId]) -> tuple[bytes, _Variables]:
     """Of its command, and of its variables. Neither depends on the ids that its caller's calls have printed."""
     queue = spec.queue
     assert queue
@@ -63,5 +71,5 @@ def _hashes_of(spec: JobSpec, ids: dict[JobId, JobId]) -> tuple[bytes, bytes]:
         encoded = (each if isinstance(each, bytes) else each.encode(errors="surrogatepass") for each in texts)
         return blake3(msgspec.msgpack.encode([_NUMBER.sub(plain_number, each) for each in encoded])).digest()
 
-    variables = (text for pair in sorted(spec.env.items()) for text in pair)
-    return hash_of(spec.name, queue.directory, queue.script, *spec.programs[0].argv), hash_of(*variables)
+    variables: _Variables = {key: hash_of(value) for key, value in spec.env.items()}
+    return hash_of(spec.name, queue.directory, queue.script, *spec.programs[0].argv), variables

@@ -36,6 +36,9 @@ class Unread:
         copies = list(filter(None, map(self._replica.id_of, outputs)))
         if not copies or len(copies) < len(outputs) or file_id not in self.paths:
             return self.note_asked_for(file_id)
+        for copy in copies:  # writing it anew may wipe out the traces of a read
+            if -copy in self.paths and not self._is_unread_copy(copy):
+                return self.note_asked_for(file_id)
         self._replica.always_asked_for.add(file_id)
         for copy in copies:
             self._add_copy(-copy, self.paths[file_id])
@@ -91,6 +94,9 @@ class Unread:
         inode = replica.model.inodes[file_id]
         if inode.is_nameless or replica.read_ns(file_id) or inode.atime_ns > inode.btime_ns:
             return False
+        originals = filter(None, map(replica.model.inodes.get, (key for key in self.paths if key > 0)))
+        if inode.atime_ns != inode.btime_ns and all(each.mtime_ns != inode.mtime_ns for each in originals):
+            return False  # its times have been set since, which hides any read
         with contextlib.suppress(OSError):  # it is not on this node's disk
             status = os.stat(replica.model.path(file_id), dir_fd=replica.root_fd)
             return status.st_atime_ns <= status.st_ctime_ns  # which shows a mapping too
