@@ -422,7 +422,8 @@ class StoreMaintenance:
             [root for job in jobs.values() for root in counted_roots(job, specs[job.id])]
             for jobs in (index.begun, index.ended)
         )
-        return dict.fromkeys([*begun, *index.fresh_inputs, *ended])
+        removed = (root for side in self._context.tables.removed_side_jobs.values() for root in side.roots)
+        return dict.fromkeys([*begun, *index.fresh_inputs, *ended, *removed])
 
     def _begin_repair(self, root: Digest, urgency: Urgency) -> None:
         sources = self._replication.stored(root).sites
