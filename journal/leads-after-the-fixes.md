@@ -30,3 +30,12 @@ Models that tested or fixed the system noted these, mostly by reading. None has 
 - With a site down, a client of another release says that it waits for a coordinator, and does not name the mismatch.
 - A fetch or a delivery that `1d6c495b` left half written has not been finished by this release. Nor have cloud workers with the old release been tried.
 - A rank's child that is stopped from outside in the job's first 300 s may get the job refused, where it used to be restarted.
+
+## Reruns, clients and sites
+
+- Fetching a rerun chain in order is refused with "has changed since".
+- A branch with `--deliver` stays paused once its parent's files are archived.
+- A job that waits for a dataset reads `running`, with no reason.
+- `busybox md5sum` prints `/dev/fd/...` paths, and `sites` once showed 4 of 2 slots busy after a takeover.
+- `qsub -v 'A=1\,2'` is refused, `wait(np.int64(2))` raises `TypeError`, and `env={"A": None}` gives "None".
+- The case `arrays-from-jobs-stall-all-jobs`, which goes by the clock, has failed on a busy machine, and needs a run on a quiet one.

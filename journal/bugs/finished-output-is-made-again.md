@@ -27,3 +27,5 @@ Room that can be freed is used. With a site's quota taken by another job's cache
 | Hand the files to another pilot | It needs one to run beside this one before the kill, which no queue promises, and holds nodes for as long as the stores are full. |
 
 Two causes of such full stores are fixed: [refused-submit-fills-every-store](refused-submit-fills-every-store.md) and [output-retries-eat-the-freed-room](output-retries-eat-the-freed-room.md).
+
+Keeping a fifth of each quota for outputs was tried. It refused a sound job, and was undone before its gain was measured.

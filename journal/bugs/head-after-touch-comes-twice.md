@@ -15,3 +15,5 @@ Control: Passes without the `touch`, since the second job then fails.
 Avoid: Make the table and its head before you submit.
 Made by: no fix
 Found by: a model that fixed the verdict on stale versions
+
+A fix passed this case, and was undone because it failed sound jobs: see [the attempt](../counting-listings-as-uses.md).

@@ -15,3 +15,5 @@ Control: Jobs that open a new or removed file by its name fail, and name it.
 Avoid: Finish a directory before you submit from it, or send later files with `towline put`.
 Made by: no fix
 Found by: a model trying what the journal admits
+
+A fix passed this case, and was undone because it failed sound jobs: see [the attempt](../counting-listings-as-uses.md).

@@ -15,3 +15,5 @@ Control: Without the first read, the job fails and names the file.
 Avoid: Send a file that you edit during a job with `towline put`.
 Made by: no fix
 Found by: a model trying what the journal admits
+
+A fix passed this case, and was undone because it failed sound jobs: see [the attempt](../counting-listings-as-uses.md).

@@ -7,3 +7,6 @@
 
 `test_netpipe_finds_every_message_intact` runs out of its 90 s at a load of about 100, since it too is bound by round trips. It has not failed on a quiet machine, and is unchanged.
 `test_a_logins_variables_serve_at_a_site` fails, rightly, if the account's profile adds a folder to `PATH` that the test's own `PATH` lacks.
+
+No second reader has checked these two changes yet, nor the newest in `chains.md` and `files.md`. The fake desk in `test_step_queue.py` gained a `submitter`.
+The comparison of options with the real Slurm once hung at a load of 77, with `slurmstepd` failing to start, for a cause that was not found.

@@ -12,6 +12,7 @@ from towline.pilot.node.stand_ins import Action, Call, Launcher
 from towline.protocol import gang
 from towline.protocol.jobs import JobSpec, Program
 from towline.protocol.queue_calls import ScriptState
+from towline.protocol.settings import Submitter
 from towline.protocol.steps import Inherited
 
 
@@ -25,7 +26,7 @@ class Farm:
         self.launch = SimpleNamespace(spec=spec, nodes=[SimpleNamespace(ranks=range(4))])
         self.gone, self.started, self.state = set(), [], SimpleNamespace(steps={})
         self.own = SimpleNamespace(is_running=self.is_running, files=SimpleNamespace(flush=nothing))
-        self.own.desk = SimpleNamespace(state=ScriptState(id="1"))
+        self.own.desk = SimpleNamespace(state=ScriptState(id="1"), submitter=Submitter())
         self.tasks = Tasks()
         around = Surroundings([self.state], contextlib.nullcontext, nothing, list, list, list)
         self.steps = LaunchedSteps(self, around, self.tasks)
