@@ -25,7 +25,7 @@ class Farm:
         spec = JobSpec(programs=[Program(ranks=4, argv=["sh"], executable="sh", source="site")], inputs="", batch=True)
         self.launch = SimpleNamespace(spec=spec, nodes=[SimpleNamespace(ranks=range(4))])
         self.gone, self.started, self.state = set(), [], SimpleNamespace(steps={})
-        self.own = SimpleNamespace(is_running=self.is_running, files=SimpleNamespace(flush=nothing))
+        self.own = SimpleNamespace(is_running=self.is_running, can_run=True, files=SimpleNamespace(flush=nothing))
         self.own.desk = SimpleNamespace(state=ScriptState(id="1"), submitter=Submitter())
         self.tasks = Tasks()
         around = Surroundings([self.state], contextlib.nullcontext, nothing, list, list, list)
