@@ -1,17 +1,13 @@
-# The template of a branch is a link, and members silently keep the old file under its other name
+# A template was a link, and members silently kept the old file under its other name
 
-**Open.** `tests/known_issues/cases/branch-template-misses-links-target/` shows it.
+Found by a model testing the recent fixes. `input.nml` led to `ocean.nml`, and after `branch --template input.nml` a member read `visc=1` from one and `visc=0` from the other. A hard link was missed too. At a submission, the other name showed the unfilled template.
 
-Kind: wrong answer
-Rank: 3
-Area: Clients
-Promise: B13, never a wrong answer
-Trigger: `input.nml` leads to `ocean.nml`, and the job reads both after `branch --template input.nml`. A hard link is missed too.
-Expected: Both names show the filled text, as after `put`.
-Got: The member completes, having read `visc=1` and `visc=0`.
-Cause: `put_files` in `store/tree_in.py` looks up no real names for a filled text.
-Repeats: 2 of 2
-Control: Passes with `--template ocean.nml`.
-Avoid: Name the target of the link.
-Made by: no fix; 47e0bc13 mended it for plain files
-Found by: a model testing the recent fixes
+**Cause.** `put_files` in `store/tree_in.py` looked up [real names](put-misses-other-paths-and-names.md) only for files, and not for filled texts. A submission replaced the one name that it was given.
+
+**Fix.** A branch's filled text has the real names of its template, like a put. At a submission, a template that is filled in its own place is filled under each name that it has in the input directory, and symbolic links to it stay. A link that leads out of that directory is replaced there as before, since members share its target.
+
+The test then showed that a fetch wrote the filled text over the user's template. A snapshot listed only the first name of a put file with hard links, so the others passed for the job's work. It now lists them all.
+
+**Test.** `test_a_template_is_filled_under_all_its_names` in `tests/end_to_end/test_put.py`.
+
+**For users.** If a template was a symbolic or hard link and the job also read it under its other name, it saw the unfilled or old text there, so check those members.

@@ -8,7 +8,7 @@ Found by models testing the clients.
 
 **Fix.** The client reads which folders travel with the job (`client/put_places.py`), and records a file's real names in the put. The lead keeps as one file those that are one in the job too.
 
-At first a fetch then took the put target for the job's change, and replaced the user's link, as a model that tried to break the fix found. `test_a_link_that_was_put_stays_a_link_when_the_job_is_fetched` covers that. A filled template still takes the place of a link, as at a submission.
+At first a fetch then took the put target for the job's change, and replaced the user's link, as a model that tried to break the fix found. `test_a_link_that_was_put_stays_a_link_when_the_job_is_fetched` covers that. Filled templates [came later](branch-template-misses-links-target.md).
 
 Deciding on links in the client was rejected, since the job may have turned one since its last checkpoint.
 

@@ -221,11 +221,10 @@ def test_side_jobs_rows_all_come_back_to_a_table_that_was_put(me, tmp_path):
     assert [path.read_text() for path in me.cwd.glob("table*")] == ["head\n1\n2\n"]
 
 
-def test_a_legs_files_are_newer_than_those_of_a_leg_whose_clock_was_ahead(me):
-    scripts(me, one="touch -d '+5 min' restart.1; touch -d '+1 year' restart.never; sbatch --parsable two")
-    scripts(me, two="echo >restart.2; ls -t restart.*")
+def test_a_legs_files_are_older_than_a_deadline_that_the_leg_before_has_set(me):
+    scripts(me, one="touch -d '+10 min' deadline; sbatch --parsable two", two="touch now; ls -t now deadline")
     me("wait", one := me("submit", "one").stdout.strip()), me("wait", two := printed(me, one)[-1])
-    assert printed(me, two) == ["restart.never", "restart.2", "restart.1"]
+    assert printed(me, two) == ["deadline", "now"]
 
 
 def test_the_last_leg_of_a_rerun_does_not_add_the_first_legs_lines_again(me):

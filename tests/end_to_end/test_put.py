@@ -229,3 +229,22 @@ def test_a_link_that_was_put_stays_a_link_when_the_job_is_fetched(lab, client, s
     assert printed(client, job) == "new\n"
     lab.towline("fetch", job, ".", cwd=inputs)
     assert (inputs / "nml").is_symlink() and (tmp_path / "nml").read_text() == "new\n"
+
+
+@pytest.mark.parametrize("is_branch", [True, False], ids=["branch", "submission"])
+def test_a_template_is_filled_under_all_its_names(lab, client, submit, inputs, is_branch):
+    for name in ("target", "first"):
+        (inputs / name).write_text(name + "{member}\n")
+    (inputs / "link").symlink_to("target"), os.link(inputs / "first", inputs / "second")
+    script, words = "echo $(cat link target first second)", ("--array", "7", "--template=link", "--template=second")
+    if is_branch:
+        until_made(client, parent := submit(f"{UNTIL_STOP}; {script}"))
+        (inputs / "STOP").touch()
+        job = lab.towline("branch", parent, *words, "--file", "STOP", cwd=inputs).stdout.split()[0]
+        client.cancel(parent)
+    else:
+        job = submit(script, *words)
+    assert printed(client, job) == "target7 target7 first7 first7\n"
+    lab.towline("fetch", job, ".", cwd=inputs)
+    assert (inputs / "link").is_symlink() and (inputs / "second").samefile(inputs / "first")
+    assert (inputs / "link").read_text() + (inputs / "first").read_text() == "target{member}\nfirst{member}\n"

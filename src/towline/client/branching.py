@@ -4,7 +4,6 @@ import contextlib
 import functools
 import os
 import secrets
-import stat
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -38,7 +37,7 @@ _SUFFIX = "-branch"
 class _Member:
     asked: api.BranchMember
     files: dict[str, Path | bytes] = field(default_factory=dict)  # by their places in the job's directory
-    modes: dict[str, int] = field(default_factory=dict)  # of the filled templates
+    templates: dict[str, Path] = field(default_factory=dict)  # from which some of those were filled
 
     @property
     def has_content(self) -> bool:
@@ -90,7 +89,7 @@ class BranchRequest:
             if index >= len(self._files):
                 member.files[place] = self._templates.text_for(source, values, used=columns)
                 templates.update([place, *self._places.places_of([source], None)])
-                member.modes[place] = stat.S_IMODE(source.stat().st_mode)
+                member.templates[place] = source
         if templates:
             made = self._parent.made or MadeAtSubmission()
             names = {*map(made.name_of, templates), *made.templates}
@@ -152,9 +151,9 @@ class BranchRequest:
         await self._session.leader.call(api.Withdraw(key=self.request.key, once=self.request.once), list[JobId])
 
     async def _store(self, progress: Progress | None, writer: Writer) -> None:
-        uploader = TreeUploader(writer)
+        uploader, real_names = TreeUploader(writer), self._places.real_names
         for member in self._members:
-            member.asked.files = await uploader.put_files(member.files, progress, member.modes, self._places.real_names)
+            member.asked.files = await uploader.put_files(member.files, progress, member.templates, real_names)
         await writer.put_manifest(b"", (), self.request.trees)
         await writer.sync()
 

@@ -58,7 +58,7 @@ async def _read_output(store: StoreClient, source: Source) -> Output:
     """An output is whole without its inputs, which may have been destroyed."""
     files, sites = await _files_of(store.reader(source.output.sites), source.output.root), source.inputs.sites
     inputs = await read_tree(store.reader(sites), source.inputs.root) if sites else Tree([])
-    return await asyncio.to_thread(lambda: Output(Namespace(files), inputs, knows_inputs=bool(sites)).indexed())
+    return await asyncio.to_thread(lambda: Output(Namespace(files), inputs, bool(sites), files.latest_ns).indexed())
 
 
 async def _snapshot_at(reader: Reader, root: Digest) -> Snapshot:

@@ -172,6 +172,8 @@ class Tree(msgspec.Struct):
     removed_since_fetch: dict[bytes, tuple[int, int]] = {}
     # In a put only: for an entry that is a link at its user's, or has hard links, the real paths of that file there.
     real_names: dict[bytes, list[bytes]] = {}
+    # The last change by a job whose files these are, on that job's clock. A later time of a file was set on purpose.
+    latest_ns: int = 0
 
     @property
     def inside(self) -> list[Entry]:

@@ -139,6 +139,7 @@ class Merge:
         side_jobs = (other.had.intersection(theirs.side_jobs) if self._is_named else other.had) - own.had
         ours.side_jobs, ours.parents = sorted(side_jobs.union(ours.side_jobs)), ours.parents | theirs.parents
         own.had |= other.had
+        own.latest_ns = max(own.latest_ns, other.latest_ns)
         ours.put = dict(sorted([*ours.put.items(), *theirs.put.items()], key=lambda each: each[1][1]))
         ours.tries, ours.forgotten = ours.tries | theirs.tries, sorted({*ours.forgotten, *theirs.forgotten})
         ours.forgotten_shapes = dict(sorted([*ours.forgotten_shapes.items(), *theirs.forgotten_shapes.items()]))

@@ -66,6 +66,7 @@ class Tracked:
         self.filled = {path for at, path in enumerate(self.files.entries) if at in filled}  # from templates
         self.from_checkpoints = inputs.from_checkpoints
         self.removed_since_fetch = inputs.removed_since_fetch
+        self.latest_ns = inputs.latest_ns
         self.is_result = False  # of a job, which has therefore read those templates
         self.copied_bytes: dict[bytes, int] = {}  # up to where a merge has taken the user's file for a copy of a job's
 
@@ -149,6 +150,7 @@ class Tracked:
 
     def _take_result(self, run: Run, result: Tree) -> None:
         before, self.files = self.files.entries, Namespace(result)
+        self.latest_ns = max(self.latest_ns, result.latest_ns)
         inputs, rewritten = list(before.values()), set(result.rewritten)
         for at, (path, new) in enumerate(self.files.entries.items()):
             old, origin = before.get(path), result.origins[at] if result.origins else len(inputs)
@@ -226,6 +228,7 @@ class Tracked:
             if history.base and files.travels(path):
                 tree.displaced.append(replace(history.base, path=path.removeprefix(top)))
         tree.elsewhere = [replace(entry, path=path) for path, entry in sorted(self.elsewhere.items())]
+        tree.latest_ns = self.latest_ns
         return tree
 
 

@@ -215,6 +215,19 @@ class _Scan:
             self.entries.append(Symlink(path, text, mtime_of(status)))
 
 
+def _under_real_names(filled: Filled, scanned: Scanned) -> Filled:
+    """A template that is filled in its own place is so under each name that it has in the directory. Links stay."""
+    top, placed = scanned.paths.directory + b"/", dict[bytes, tuple[Path, bytes]]()
+    for path, (template, text) in filled.items():
+        names, own = [], scanned.inside.get(top + path)
+        if own and (own.text or own.status.st_nlink > 1) and os.path.realpath(top + path) == bytes(template.resolve()):
+            status = template.stat()
+            names = [real[len(top) :] for real, each in scanned.inside.items() if os.path.samestat(each.status, status)]
+        others = (name for name in names if name == path or name not in filled)
+        placed |= dict.fromkeys([*others] or [path], (template, text))
+    return placed
+
+
 def _group_pieces(sources: list[_Source]) -> Iterator[list[_Piece]]:
     """Each group becomes one chunk. A large file has chunks of its own, so that every tree with it shares them."""
     pack: list[_Piece] = []
@@ -288,8 +301,8 @@ class TreeUploader:
         self, scanned: Scanned, progress: Progress | None = None, filled: Filled | None = None
     ) -> Digest:
         """Raises Refusal, with the file's name, if something cannot be read."""
-        scan = _Scan()
-        scan.add_inputs(scanned, filled or {})
+        scan, filled = _Scan(), _under_real_names(filled or {}, scanned)
+        scan.add_inputs(scanned, filled)
         for source in scan.sources:
             source.may_change = self._in_use
         await self._put_content(scan, progress)
@@ -304,19 +317,23 @@ class TreeUploader:
         self,
         files: Mapping[str, Path | bytes],
         progress: Progress | None = None,
-        modes: Mapping[str, int] = {},
+        templates: Mapping[str, Path] = {},
         real_names: Callable[[bytes, bytes], list[bytes]] = lambda path, source: [],
     ) -> Digest:
-        """A tree with each of these files, directories or contents at the given path, in the place of any there."""
+        """A tree with each of these files, directories or contents at the given path, in the place of any there.
+
+        A content that was filled from one of the `templates` has that file's mode and names.
+        """
         scan = await asyncio.to_thread(_scan_files, files)
-        for source in scan.sources if modes else ():
-            source.file.mode = modes.get(os.fsdecode(source.file.path), source.file.mode)
+        origins = {each.file.path: each.path for each in scan.sources if each.data is None}
+        for source in scan.sources if templates else ():
+            if template := templates.get(os.fsdecode(source.file.path)):
+                source.file.mode, origins[source.file.path] = stat.S_IMODE(template.stat().st_mode), bytes(template)
         await self._put_content(scan, progress)
         tree = Tree(sorted(scan.entries, key=lambda entry: entry.path.startswith(b"/")))
         if len(tree.inside) < len(tree.entries):  # only a tree with paths may hold absolute ones
             tree.paths = SubmitterPaths(b"/work", b"/work")
-        named = ((each.file.path, real_names(each.file.path, each.path)) for each in scan.sources if each.data is None)
-        tree.real_names = {path: names for path, names in named if names}
+        tree.real_names = {path: names for path, origin in origins.items() if (names := real_names(path, origin))}
         return await put_tree(self._writer, tree)
 
     async def _put_again(self, scan: _Scan, changed: list[_Source]) -> None:

@@ -25,6 +25,7 @@ class Output:
     files: Namespace
     inputs: Tree  # of the job that made it
     knows_inputs: bool = True  # otherwise they were destroyed, and `inputs` is empty
+    latest_ns: int = 0  # as in `Tree`
 
     def indexed(self) -> "Output":
         """Works out now what a join would have to."""
@@ -115,7 +116,7 @@ class Join:
         self._inputs, self._history, self._lacks_givers = inputs, dict(inputs.history), lacks_givers
         # If it lacks some, the paths of the files that their givers have written.
         self._written = {path for path, each in inputs.history.items() if each.writes[-1].job in followed}
-        self._joined = Namespace(inputs)
+        self._joined, self._latest_ns = Namespace(inputs), inputs.latest_ns
         paths = list(self._joined.entries)
         self._filled = {paths[at] for at in set(inputs.supplied).difference(inputs.given)}  # from templates
         self._givers = {paths[at]: "a job that it follows" for at in inputs.given}  # by path: whose file lies there
@@ -138,7 +139,7 @@ class Join:
         a job is another member of the giver's array, whose files go to a directory of their own.
         """
         patterns, has_matched = Patterns([pattern]), False
-        top = _top_of(directory)
+        top, self._latest_ns = _top_of(directory), max(self._latest_ns, output.latest_ns, output.inputs.latest_ns)
         start = fixed_start(pattern)  # each member of an ensemble may take a little of one large output
         walk = output.files.walk(patterns.choose, lambda path: self._has_room_for_link(giver, top + path), start)
         for count, (path, entry) in enumerate(walk):
@@ -244,7 +245,7 @@ class Join:
         tree.displaced_filled = [at for at, path in enumerate(self._displaced) if path in self._filled]
         for path, entry in self._displaced.items():
             tree.displaced.append(msgspec.structs.replace(entry, path=path.removeprefix(directory + b"/")))
-        tree.had, tree.history = self._inputs.had, self._history
+        tree.had, tree.history, tree.latest_ns = self._inputs.had, self._history, self._latest_ns
         tree.lineage, tree.elsewhere = self._inputs.lineage, self._inputs.elsewhere
         return tree
 

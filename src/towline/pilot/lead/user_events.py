@@ -84,7 +84,8 @@ class UserEvents:
 
     def _note_laid(self, plan: gang.PlaceFiles) -> None:
         """For the snapshots, so that a fetch can tell these files from the job's work."""
-        new = dict.fromkeys(filter(None, plan.paths), plan.time_ns)
+        names = [*filter(None, plan.paths), *(name for others in plan.hard_links.values() for name in others)]
+        new = dict.fromkeys(names, plan.time_ns)
         laid = [each for each in self._gang.own.put.items() if each[0] not in new] + list(new.items())
         self._gang.own.put = dict(laid[-MOST_PUT_PATHS:])
 

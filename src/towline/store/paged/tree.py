@@ -151,6 +151,7 @@ def flatten(paged: PagedTree, listing: Iterable[tuple[Record, Entry]]) -> Tree:
     for record, entry in listing:
         if names.is_of_dataset(record.id, record.changed_ns):
             continue
+        tree.latest_ns = max(tree.latest_ns, record.changed_ns)
         origin = input_index(record.id) if is_input(record.id) else -1
         if not entry.path.startswith(names.OUTPUT_TOPS):
             was_changed = origin >= 0 and record.mtime_ns != record.btime_ns

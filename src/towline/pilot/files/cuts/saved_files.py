@@ -20,7 +20,6 @@ from towline.store.paged.tree import PagedTree, Pages, decode_paged_tree
 from towline.store.tree import TREE_VERSION, Directory, Entry, File, HardLink, Tree, read_tree, version_of
 
 _NO_NODE = -2  # as a writer: no node of the new incarnation has written anything yet
-_MOST_CLOCK_LEAD_NS = 900 * 10**9  # of a node's over the coordinator's
 
 
 @dataclass
@@ -65,9 +64,9 @@ async def get_inputs(launch: Launch, reader: Reader) -> SavedFiles:
 
 def _last_written_ns(tree: Tree, now_ns: int) -> int:
     """By the clocks of the inputs' writers. A time that no clock can have shown yet was set on purpose."""
-    given = set(tree.given)
-    times = ((entry.mtime_ns, at in given) for at, entry in enumerate(tree.entries) if not isinstance(entry, HardLink))
-    return max((ns for ns, is_given in times if ns <= now_ns + _MOST_CLOCK_LEAD_NS * is_given), default=0)
+    times_ns = (entry.mtime_ns for entry in tree.entries if not isinstance(entry, HardLink))
+    shown_ns = max(now_ns, tree.latest_ns)
+    return max((ns for ns in times_ns if ns <= shown_ns), default=0)
 
 
 def _newest_ns(tree: Tree) -> int:

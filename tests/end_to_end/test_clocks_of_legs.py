@@ -1,0 +1,20 @@
+"""A job's files are newer than those of the jobs before it, whatever their sites' clocks showed."""
+
+from tests.support.lab import site, start_lab, trace  # noqa: F401
+
+
+def test_a_legs_files_are_newer_than_those_of_a_leg_whose_clock_was_ahead(start_lab, tmp_path):  # noqa: F811
+    lab = start_lab(trace(site("east", node_limit=2), site("west", node_limit=2)), stores=1)
+    lab.fault("clock_step", site="east", offset_s=3600)
+    (inputs := tmp_path / "in").mkdir()
+
+    def submit(where, text, *options):
+        (inputs / "job").write_text(f"#!/bin/sh\n#SBATCH -n 1\n{text}\n")
+        return lab.towline("submit", "--site", where, *options, "job", cwd=inputs).stdout.split()[0]
+
+    one = submit("east", "echo >restart.1; touch -d '+5 min' restart.soon; touch -d '+1 year' restart.never")
+    text = "echo >restart.2; ls -t restart.*"
+    follower = submit("west", f"#SBATCH --dependency afterok:{one}\n{text}")
+    for job in (follower, submit("west", text, "--input-from", f"{one}:restart.*")):
+        lab.towline("wait", job)
+        assert lab.towline("logs", job).stdout.split() == ["restart.never", "restart.soon", "restart.2", "restart.1"]
