@@ -48,7 +48,6 @@ Small files cost a round trip each: 3,000 took 18 s from the pool, 4 ms away. Br
 ## Not done
 
 - A file at one site is stored at two, where one would do, and the stores hash it again at each submission. The coordinator knows only roots with two stored copies.
-- A rerun, and a job that a script submits, take the first job's version with no new survey. If files have been purged since, they have fewer than two copies.
 - The scheduler does not prefer a site that has the data.
 - An open file is never dropped from a node, since a raw call or a mapping may be reading it.
 - A node with a kernel before 5.8 and a `noatime` disk keeps all of a job's files whole, and so fetches all of its datasets.

@@ -1,17 +1,22 @@
-# A job that a script submits is acknowledged with one copy of a dataset's file, and fails when that copy is lost
+# A job that a script submitted was acknowledged with one copy of a dataset's file, and failed when that copy was lost
 
-**Open.** `tests/known_issues/cases/scripts-job-is-accepted-with-one-dataset-copy/` shows it.
+Found by a model testing what the fixes left. West lost a file while job 1 ran, job 1 submitted job 2, and then east lost the file too. Job 2 failed and named the file,
+though it completed if the user submitted it at the same moment. Reruns and branches had the same gap.
 
-Kind: broken promise
-Rank: 3
-Area: Datasets
-Promise: DS2. `docs/promises.md` states the limit.
-Trigger: West loses a dataset's file while job 1 runs. Job 1 submits job 2. Then east loses the file too, before job 2 reads it.
-Expected: The only copy goes to two stores before job 2 is acknowledged, and the job completes.
-Got: Job 2 fails, and names the file.
-Cause: Only a client's upload calls `survey_dataset` in `client/datasets.py`. A job that a script submits takes its submitter's list of files, and nothing counts the copies again.
-Repeats: 2 of 2
-Control: Job 2 completes if the user submits it at the same moment.
-Avoid: Keep a dataset's copies in place until the chains that read it have ended.
-Made by: no fix
-Found by: a model testing what the fixes left
+**Cause.** Only a client's upload surveyed the sites. A job that took its list of files from another job was made with no new count.
+
+**Fix.** The coordinator has the sites survey the dataset before it makes such a job. A file of the job's version that one site alone still has goes to two stores, and the job gets a manifest
+with the same names that also keeps those chunks. A script's calls wait in its record meanwhile. Jobs that ask at the same time share a survey.
+
+| Option, judged by reading | Why not |
+|---|---|
+| Survey inside `sbatch`, on the node | The script would stand still for the hashing, and the calls count only with a later cut, which may be hours away. |
+| Make the job, and survey before it starts | It would have been acknowledged by then. |
+| Refuse the job if a holder is out of reach, as a user's is | Nobody is there to try again, so each outage would end chains that run rightly today. |
+| Take a holder that is out of reach for empty | Each outage would copy the whole dataset into the stores, and the chain would wait for that. |
+
+So the job is still made if a holder does not answer, if the files would take over half of the stores' free room, or if their copy is stuck. Its story then says that files may be down to one copy.
+
+**Cost.** Each leg of a chain with a dataset waits for a survey, as a user's submission does: about a second for 1,000 files, and a full hashing on a file system whose change times cannot be trusted.
+
+**Tests.** `test_a_job_that_takes_its_version_from_another_...` in `tests/end_to_end/test_datasets.py`, and `test_a_recount_...` in `tests/store/test_datasets.py`.

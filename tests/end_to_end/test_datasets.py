@@ -227,3 +227,19 @@ def test_what_cannot_be_right_is_refused_and_the_doctor_says_so_too(lab, make):
     era.east.mkdir()
     with pytest.raises(Refusal, match=r"era at east is empty\. Check that it is mounted"):
         era.submit("true")
+
+
+@pytest.mark.parametrize("by", ["script", "rerun"])
+def test_a_job_that_takes_its_version_from_another_has_the_copies_counted_again(lab, make, by):
+    era = make()
+    head = f"#!/bin/bash\n#SBATCH -n 1\n#TOWLINE --dataset {era.name}\n{AWAIT_GO}\nrm go\n"
+    (era.here / "one.sh").write_text(head + "sbatch two.sh\n")
+    (era.here / "two.sh").write_text(head + f"md5sum <{era.east}/1990/winds; cat {era.east}/1990/rain\n")
+    first = lab.towline("submit", "one.sh" if by == "script" else "two.sh", cwd=era.here).stdout.strip()
+    (era.west / "1990/winds").unlink(), (era.west / "1990/rain").write_text("snow\n")
+    era.go(first) if by == "script" else era.client.cancel([first])
+    era.client.wait([first], 200)
+    second = str(int(first) + 1) if by == "script" else era.client.rerun(first)[0]
+    (era.east / "1990/winds").unlink(), (era.east / "1990/rain").unlink()
+    era.go(second)
+    assert era.output_of(second) == f"{SUM}  -\n{era.rain}"

@@ -13,6 +13,9 @@ import pytest
 
 from tests.support.stores import Stores
 from towline.client.datasets import dataset_uses, survey_dataset
+from towline.coordinator.recounting import recount
+from towline.coordinator.state.instructions import RecountDataset
+from towline.coordinator.state.recounts import Recounted
 from towline.embedded import describe_local
 from towline.host import change_times
 from towline.host.home import Home
@@ -20,8 +23,13 @@ from towline.host.tasks import Tasks
 from towline.protocol.base import Refusal
 from towline.protocol.datasets import ReadDataset, Survey, SurveyDataset
 from towline.protocol.deployment import Timing
+from towline.protocol.jobs import DatasetUse
+from towline.protocol.store import Hold
 from towline.store.api import StoreError, digest_of
+from towline.store.client import StoreClient
 from towline.store.datasets.addresses import ONLY_PIECE, Address
+from towline.store.datasets.listing import encode_listing
+from towline.store.manifest import load_manifest
 from towline.store.server import site_files
 from towline.store.server.datasets.cache import PieceCache
 from towline.store.server.datasets.hashes import KnownHashes
@@ -135,6 +143,47 @@ async def test_a_site_whose_folder_seems_unmounted_is_out_of_reach_and_not_empty
         with pytest.raises(Refusal, match=r"mount at a .* take a out of \[datasets.era\]"):
             await survey_dataset(stores.client("a"), deployment, "era", None)
         assert list((await survey_dataset(stores.client("a"), deployment, "thrice", None)).out_of_reach) == ["a"]
+
+
+async def test_a_server_that_lacks_the_mount_leaves_the_read_to_the_next(data, tmp_path, monkeypatch):
+    stores, open_top, bare = Stores(tmp_path / "home", servers=2, lease_s=2.0), Places.open_top, []
+    stores.home.deployment.datasets = {"era": {"a": str(data)}}
+
+    def open_unless_first(places, name, top):
+        bare.append(places)
+        return open_top(places, name, top + b"-away" * (places is bare[0]))
+
+    monkeypatch.setattr(Places, "open_top", open_unless_first)
+    async with stores:
+        address = str(Address("era", digest_of(b"westerly"), ONLY_PIECE, b"/winds"))
+        assert await stores.client("a").reader().get(address) == b"westerly"
+
+
+@pytest.mark.parametrize(
+    ("loss", "most_bytes", "doubt"),
+    [("file", 8, ""), ("file", 7, "cannot spare"), ("mount", 8, "at b could not be checked"), ("nothing", 8, "")],
+)
+async def test_a_recount_stores_only_what_is_known_to_lack_a_copy_and_fits(data, tmp_path, loss, most_bytes, doubt):
+    (data / "rain").write_bytes(b"none"), shutil.copytree(data, other := tmp_path / "other")
+    stores = Stores(tmp_path / "home", "abc", servers=1, lease_s=1.0)
+    stores.home.deployment.datasets = {"era": {"a": str(data), "b": str(other)}}
+    async with stores:
+        client = stores.closing(StoreClient(stores.network("coordinator", "a")))
+        dataset = await survey_dataset(client, stores.home.deployment, "era", None)
+        writer = client.writer("a", Hold.of_upload("list"))
+        root = await writer.put_manifest(encode_listing(dataset.names))
+        await writer.sync()
+        (data / "new").write_bytes(b"of a later version")
+        shutil.rmtree(other) if loss == "mount" else (other / "winds").unlink() if loss == "file" else None
+        use = DatasetUse(name="era", paths=[], root=root, content_id=dataset.content_id)
+        order = RecountDataset(1, "recount", use, ["a"], ["a", "b"], most_bytes)  # c is down, and holds none of it
+        result = await recount(client, order, 2)
+        assert doubt in result.doubt and bool(doubt) == bool(result.doubt)
+        assert bool(result.manifest) == (loss == "file" and not doubt)
+        if result.manifest:
+            order.use.root = result.manifest.root
+            assert (await load_manifest(client.reader().get, order.use.root)).chunks == [digest_of(b"westerly")]
+            assert await recount(client, order, 2) == Recounted()
 
 
 def service_for(tmp_path, lease_s=60.0, **paths):

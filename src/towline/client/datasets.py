@@ -4,7 +4,7 @@ import asyncio
 import functools
 import os
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from towline.client.sending import Weight, write_at_any_site
@@ -15,7 +15,7 @@ from towline.protocol.base import Digest, Refusal
 from towline.protocol.datasets import Listed, Survey
 from towline.protocol.deployment import Deployment
 from towline.protocol.jobs import DatasetUse
-from towline.protocol.store import Hold, StoreDatasetFiles
+from towline.protocol.store import Hold
 from towline.store.api import StoreError
 from towline.store.client import StoreClient
 from towline.store.datasets.listing import content_id, content_of
@@ -25,7 +25,6 @@ from towline.store.manifest import unpack_digests
 from towline.store.tree import Progress, is_within
 from towline.store.tree_scan import MAX_ENTRIES
 
-_BATCH_BYTES, _BATCH_NAME_BYTES = 1 << 30, 400_000
 _INDEXES_AT_ONCE = 16
 
 
@@ -171,13 +170,13 @@ async def store_files(session: Session, dataset: Dataset, plan: UploadPlan, prog
     pieces: dict[Digest, list[Digest]] = {file.content.hex(): [] for files in due.values() for file, _ in files}
 
     async def send(holder: str, site: str, copy_to: list[str]) -> None:
-        hold, done_bytes[holder] = Hold.of_upload(plan.hold), 0
-        for files in _batches(due[holder]):
-            request = StoreDatasetFiles(name=dataset.name, files=files, hold=hold, copy_to=copy_to, site=site)
-            await dataset.surveys[holder].call(request)
-            done_bytes[holder] += sum(size_bytes for _, _, size_bytes, is_short in files if is_short)
+        def advance(size_bytes: int) -> None:
+            done_bytes[holder] += size_bytes
             if progress and total_bytes:
                 progress(sum(done_bytes.values()), total_bytes)
+
+        hold, done_bytes[holder] = Hold.of_upload(plan.hold), 0
+        await dataset.surveys[holder].store(dataset.name, due[holder], hold, site, copy_to, advance)
 
     async def weigh() -> Weight:
         small = {file.content.hex(): file.size_bytes for file in short if file.size_bytes <= PIECE_BYTES}
@@ -197,13 +196,3 @@ async def store_files(session: Session, dataset: Dataset, plan: UploadPlan, prog
         remedy = f". {dataset.shortfall}: copy those to a second site" if short and error.code == "full" else ""
         raise Refusal(f"the dataset {dataset.name} could not be stored: {error}{remedy}", "storage") from None
     return sorted({chunk for first, rest in pieces.items() for chunk in (first, *rest)})
-
-
-def _batches(files: list[tuple[Listed, bool]]) -> Iterator[list[tuple[bytes, bytes, int, bool]]]:
-    batch, size_bytes, name_bytes = list[tuple[bytes, bytes, int, bool]](), 0, 0
-    for file, with_content in files:
-        batch.append((file.path, file.content, file.size_bytes, with_content))
-        size_bytes, name_bytes = size_bytes + file.size_bytes * with_content, name_bytes + len(file.path) + 50
-        if size_bytes >= _BATCH_BYTES or name_bytes >= _BATCH_NAME_BYTES or file is files[-1][0]:
-            yield batch
-            batch, size_bytes, name_bytes = [], 0, 0

@@ -11,6 +11,7 @@ from towline.coordinator.control.api import Deposed, Term
 from towline.coordinator.delivering import Delivering
 from towline.coordinator.gathering import Gathering
 from towline.coordinator.metrics import COMMIT_SECONDS, EVENTS
+from towline.coordinator.recounting import Recounting
 from towline.coordinator.state import instructions as do
 from towline.coordinator.state.committed_statuses import FIRST_SILENCE_S, READ_LEASE_S
 from towline.coordinator.state.core import Coordinator
@@ -48,6 +49,7 @@ class Leader:
         admin = StoreAdmin(network, term.number, lambda: self._revision, lambda: self._records_id)
         self._stores = StoreErrands(admin, self)
         self._gathering = Gathering(network, self)
+        self._recounting = Recounting(network, self)
         self._delivering = Delivering(network, admin, self)
         self._has_rivals = len(network.deployment.coordinators) > 1  # else the lock on its disk keeps others out
         self._silent_until_s = began_s + FIRST_SILENCE_S * self._has_rivals
@@ -80,6 +82,7 @@ class Leader:
             await self._delivering.close()
             await self._stores.close()
             await self._gathering.close()
+            await self._recounting.close()
 
     def give_up(self, error: Exception) -> None:
         if not self._over.done():
@@ -275,6 +278,8 @@ class Leader:
                 self._delivering.carry_out(instruction)
             case do.GatherInputs() | do.ReadAhead():
                 self._gathering.carry_out(instruction)
+            case do.RecountDataset():
+                self._recounting.carry_out(instruction)
             case _:
                 self._stores.carry_out(instruction)
 

@@ -23,6 +23,7 @@ from towline.coordinator.state.instructions import AnnounceHalt, AnswerSubmissio
 from towline.coordinator.state.lifecycle import Lifecycle
 from towline.coordinator.state.pilots import Pilots
 from towline.coordinator.state.queue_calls import QueueCalls
+from towline.coordinator.state.recounts import Recounted, Recounts
 from towline.coordinator.state.replication import Replication
 from towline.coordinator.state.retention import Retention
 from towline.coordinator.state.rollback import RollbackRecovery
@@ -88,8 +89,9 @@ class Coordinator:
         self._room = Room(context, replication, self._retention, self._lifecycle)
         incarnations = self._lifecycle.incarnations
         self._pilots = Pilots(context, incarnations.pilot_ended, incarnations.missing_pilots, incarnations.sick)
-        self._submissions = Submissions(context, replication, self._retention)
-        self._queue_calls = QueueCalls(context, self._submissions)
+        self._recounts = Recounts(context, replication, self._retention)
+        self._submissions = Submissions(context, replication, self._retention, self._recounts)
+        self._queue_calls = QueueCalls(context, self._submissions, self._recounts)
         self.views = Views(context, agents, replication, self._lifecycle, self._traffic)
         self._lifecycle.inherit()
         self._fencing = Fencing(context, self._lifecycle)
@@ -216,6 +218,9 @@ class Coordinator:
     def gathered(self, job: JobId, ticket: int, result: Gathered) -> None:
         self._lifecycle.dependencies.gathered(job, ticket, result)
 
+    def recounted(self, ticket: int, result: Recounted | StoreError) -> None:
+        self._recounts.recounted(ticket, result)
+
     def probed(self, site: str, result: Usage | StoreError) -> None:
         self._rollback.check_store(result)
         self._maintenance.probed(site, self._rollback.without_rash_advice(site, result))
@@ -280,7 +285,8 @@ class Coordinator:
         for plan in self._decide(is_tick=is_tick):
             self._follow(plan)
         self._lifecycle.settle()
-        self._unfinished |= self._queue_calls.has_calls_due
+        self._recounts.settle()
+        self._unfinished |= self._queue_calls.has_calls_due | self._submissions.has_work
         batch = context.seal()
         batch.instructions = self._withheld.screen(batch.instructions)
         return batch

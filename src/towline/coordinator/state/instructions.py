@@ -9,7 +9,7 @@ from dataclasses import dataclass
 
 from towline.protocol.base import Digest, JobId, Refusal
 from towline.protocol.delivery import Round, Target
-from towline.protocol.jobs import InputFrom, JobSpec, JobStatus, Stored
+from towline.protocol.jobs import DatasetUse, InputFrom, JobSpec, JobStatus, Stored
 from towline.protocol.orders import Order
 from towline.protocol.queue_job import Received
 from towline.protocol.site import ReleasePilot, RequestPilot
@@ -124,6 +124,18 @@ class GatherInputs:
 
 
 @dataclass(slots=True)
+class RecountDataset:
+    """Stores the files of that version which too few sites still have. Answered by `Coordinator.recounted`."""
+
+    ticket: int
+    hold: str
+    use: DatasetUse
+    listed_at: list[str]  # the sites with its manifest
+    sites: list[str]  # those in reach, best first
+    most_bytes: int
+
+
+@dataclass(slots=True)
 class DeliverFiles:
     """Answered by `Deliveries.delivered`."""
 
@@ -168,7 +180,7 @@ class Log:
 
 Instruction = (
     SendOrders | MakeDurable | CallOff | ProbeStorage | Collect | AnnounceHalt | GatherInputs | AnswerSubmission
-    | ReadAhead | DeliverFiles | SlimOutput | Resign | Log
+    | ReadAhead | DeliverFiles | SlimOutput | RecountDataset | Resign | Log
 )  # fmt: skip
 
 

@@ -1,7 +1,8 @@
 """Makes the jobs that a job has submitted with `sbatch` or `qsub`. `protocol/queue_calls.py` has the rules.
 
 One commit makes only a few jobs, or one large array. The calls that are left wait in the caller's record, and the
-callers take turns. None is shown as ended, followed or removed before its last call has been taken.
+callers take turns. None is shown as ended, followed or removed before its last call has been taken. Calls also wait
+there while the caller's datasets are recounted.
 """
 
 import functools
@@ -15,6 +16,7 @@ from towline.coordinator.state.context import Context, Transition
 from towline.coordinator.state.job_states import HAS_EXIT, Ended
 from towline.coordinator.state.machine import events
 from towline.coordinator.state.records import Job
+from towline.coordinator.state.recounts import Recounts
 from towline.coordinator.state.repeated_calls import EarlierCalls
 from towline.coordinator.state.sizes import SIZES
 from towline.coordinator.state.submissions import Submissions
@@ -67,8 +69,8 @@ class _Catalogs:
 
 
 class QueueCalls:
-    def __init__(self, context: Context, submissions: Submissions) -> None:
-        self._context, self._submissions = context, submissions
+    def __init__(self, context: Context, submissions: Submissions, recounts: Recounts) -> None:
+        self._context, self._submissions, self._recounts = context, submissions, recounts
         self._catalogs, self._room_jobs = _Catalogs(context.tables), max(1, SIZES.jobs_per_turn)
         self._callers = {job.id: None for job in context.tables.index.not_fresh() if job.counted_calls}
         self._rests_until_s = 0.0
@@ -110,10 +112,13 @@ class QueueCalls:
                 self._context.apply(made, end)
 
     def _take(self, job: Job, calls: Sequence[bytes]) -> None:
+        own = self._context.tables.specs[job.id]
         for index in range(job.calls_taken, len(calls)):
-            if self._room_jobs <= 0:
+            is_counted = self._recounts.have_ended(job.id, [own], lambda: self._callers.setdefault(job.id))
+            if self._room_jobs <= 0 or not is_counted:
                 self._context.apply(job, events.CallsLeft(list(calls)))
-                self._callers[job.id] = None
+                if is_counted:
+                    self._callers[job.id] = None
                 return
             if isinstance(call := unpack(calls, index), SubmitCall):
                 self._submit(job, index, call)
@@ -123,6 +128,7 @@ class QueueCalls:
         if not job.counted_calls:
             self._callers.pop(job.id, None)
             self._earlier.pop(job.id, None)
+            self._recounts.leave(job.id)
 
     def _repeated_by(self, job: Job, spec: JobSpec) -> dict[int | None, Job]:
         if job.rerun_of and job.id not in self._earlier:
@@ -147,7 +153,8 @@ class QueueCalls:
         context, own, queue = self._context, self._context.tables.specs[job.id], call.spec.queue
         assert queue
         follows, one_must_fail, unknown = self._followed(job, call)
-        spec = replace(call.spec, inputs=own.inputs, bundle=own.bundle, datasets=own.datasets, needs=list(follows))
+        spec = replace(call.spec, inputs=own.inputs, bundle=own.bundle, needs=list(follows))
+        spec.datasets = self._recounts.datasets_for(job.id, own)
         spec.deliveries, spec.branchings = own.deliveries, own.branchings  # a branch repeats its parent's calls
         spec.max_time_s = own.max_time_s  # a rerun may have raised it since the call
         spec.content_id = own.content_id  # so it records what it reads, for a repeat under its chain's key
@@ -167,6 +174,7 @@ class QueueCalls:
         made = self._submissions.add_for(job, index, specs, self._repeated_by(job, spec))
         self._room_jobs -= len(made) * (1 + len(spec.needs) // _DEPENDENCIES_PER_JOB)
         context.narrate(job, "called", f"its script has submitted job {as_ranges(made)}, as {queue.alias}")
+        self._recounts.tell_doubts(job.id, context.tables.jobs[made[0]])
         for name in made if problem else ():
             context.apply(context.tables.jobs[name], events.CannotRun(stops.InputsRefused(problem)))
 

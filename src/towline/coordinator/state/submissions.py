@@ -30,6 +30,7 @@ from towline.coordinator.state.machine.events import (
     RerunMade,
 )
 from towline.coordinator.state.records import Job, Submission
+from towline.coordinator.state.recounts import Recounts
 from towline.coordinator.state.repeats import Repeats
 from towline.coordinator.state.replication import Copying, Replication
 from towline.coordinator.state.retention import Retention, key_of_call, submission_name
@@ -59,7 +60,7 @@ class _Pending:
     specs: list[JobSpec]
     uploaded: dict[Digest, str]  # the site of each root that the client has stored
     waiting: deque[Digest]
-    starts: Sequence[Start]
+    starts: Sequence[Start]  # only reruns and branches have any
     listed: dict[Digest, list[Digest]]  # one root lists all of those. Its digest is worked out here, so it lacks none
     once: str
     reruns: Sequence[JobId]
@@ -69,10 +70,10 @@ class _Pending:
 
 
 class Submissions:
-    def __init__(self, context: Context, replication: Replication, retention: Retention) -> None:
+    def __init__(self, context: Context, replication: Replication, retention: Retention, recounts: Recounts) -> None:
         self._context = context
         self._replication = replication
-        self._retention = retention
+        self._retention, self._recounts = retention, recounts
         self.repeats = Repeats(context)
         self._pending: dict[str, _Pending] = {}
         self._changed: dict[str, None] = {}
@@ -236,6 +237,10 @@ class Submissions:
             self._context.tables.stories.drop(key)
         del self._orphan_pages[-SWEEP_PAGES:]
 
+    @property
+    def has_work(self) -> bool:
+        return bool(self._changed)
+
     def settle(self) -> bool:
         """Returns whether to be called again, in a commit of its own: each takes at most one large submission."""
         accepted = 0
@@ -270,6 +275,10 @@ class Submissions:
                 return 0
         if pending.copying:
             return 0
+        if pending.starts and not self._recounts.have_ended(
+            name, pending.specs, lambda: self._changed.setdefault(name)
+        ):
+            return 0
         self._answer(name, self._accept(name, pending))
         return len(pending.specs)
 
@@ -284,10 +293,14 @@ class Submissions:
             if spec.queue and spec.member is not None and not spec.queue.array_id:
                 spec = replace(spec, queue=replace(spec.queue, array_id=str(tables.meta.next_job - index)))
                 spec = _in_turn(spec, job.id) if index else spec
+            if pending.starts and spec.datasets:
+                spec = replace(spec, datasets=self._recounts.datasets_for(name, spec))
             tables.meta.next_job += 1
             tables.specs.put(job.id, needing(spec, repeats) if repeats and spec.waits else spec)
             where = " and ".join(self._replication.holders(spec.inputs))
             context.narrate(job, "submitted", f"submitted by {job.user}; its inputs are durable at {where}")
+            if not index:
+                self._recounts.tell_doubts(name, job)
             start = pending.starts[index] if pending.starts else None
             if pending.reruns:
                 old, goes_on = pending.reruns[index], isinstance(start, Continued)
@@ -322,7 +335,7 @@ class Submissions:
     def add_for(
         self, caller: Job, call: int, specs: list[JobSpec], repeated: Mapping[int | None, Job] = {}
     ) -> list[JobId]:
-        """For jobs that name only the caller's roots, which are durable already. `repeated` is by member."""
+        """For jobs whose roots are durable already. `repeated` is by member."""
         context, tables = self._context, self._context.tables
         name = submission_name(caller.user, key_of_call(caller.id, call))
         jobs = [str(tables.meta.next_job + index) for index in range(len(specs))]
@@ -343,6 +356,7 @@ class Submissions:
 
     def _answer(self, name: str, answer: list[JobId] | Refusal) -> None:
         pending = self._pending.pop(name)
+        self._recounts.leave(name)
         for copying in pending.copying + pending.durable:
             self._replication.end(copying)
         if isinstance(answer, Refusal) and answer.code in ("storage", "lost"):

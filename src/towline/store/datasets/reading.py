@@ -52,13 +52,16 @@ class DatasetReader:
 
 
 async def ask_site(fleet: Fleet, site: str, request: ReadDataset) -> Data:
-    """A piece's hash chooses the server, so all nodes ask the one that has it in its cache."""
+    """A piece's hash chooses the server, so all nodes ask the one that has it in its cache.
+
+    The next is asked even if that one is up, since its host may lack the dataset's mount.
+    """
     errors = list[StoreError]()
     for server in fleet.ranked(site, request.digest):
         try:
             found = await server.promptly(server.fetch(request), None)
         except StoreError as error:
-            if error.code != "unreachable" or not server.is_suspect():
+            if error.code != "unreachable":
                 raise
             errors.append(error)
         else:

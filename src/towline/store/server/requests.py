@@ -93,7 +93,7 @@ _ROLES: list[tuple[tuple[type, ...], set[Role]]] = [
     ((Deliver,), {"coordinator"}),
     ((ListDelivered,), {"coordinator", "proxy"}),
     ((SurveyDataset, ListDataset, ReadDataset), _READERS),
-    ((StoreDatasetFiles,), {"user", "admin"}),
+    ((StoreDatasetFiles,), {"user", "admin", "coordinator"}),
     ((Put, Claim), _WRITERS),
     ((Offer, Pull, Reserve, GetHashAges, GetNames, ListKeys, GiveUp), {"store"}),
     ((FindBlobs, OpenPacks, HandOver, DropPack, WatchTurn, LeaveReport, Carry, Carried), {"proxy"}),

@@ -88,11 +88,12 @@ class DatasetService:
 
     async def _survey(self, request: SurveyDataset) -> Survey:
         await asyncio.to_thread(self._places.path_of, request.name)
+        holders = list(await asyncio.to_thread(self._places.paths_of, request.name))
         place = self._surveyed.setdefault(request.name, place_of(self._fleet, request.name))
         place.require_answer()
         if not (run := self._runs.get(request.ticket)):
             if not (run := self._waiting.get(key := (request.name, request.hashes))):
-                run = self._waiting[key] = _Run()
+                run = self._waiting[key] = _Run(Survey(holders=holders))
                 place.start(lambda: self._take_turn(*key))
             self._runs[request.ticket] = run
             if len(self._runs) > _TICKETS_KEPT:
