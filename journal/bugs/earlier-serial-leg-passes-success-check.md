@@ -16,6 +16,6 @@ For steps the lead already knew what each printed. In a script without steps, ea
 
 **Cost.** In a serial job with a success check, each program waits for the proxy once at its start. The last 256 runs are kept. A sound job fails, and names the command, if a like command rightly prints the text only in an earlier run. [Unlike commands](unlike-serial-leg-passes-success-check.md) remain.
 
-**Test.** The last two of `tests/pilot/test_success_after_mpi_init.py`.
+**Test.** `test_the_last_leg_of_a_model_without_mpi_decides` and the next in `tests/pilot/test_success_after_mpi_init.py`.
 
 **For users.** A job with a success check that ran a model without MPI in several legs may have completed although its last leg failed, so check the logs of such jobs.

@@ -11,6 +11,8 @@ from towline.protocol.jobs import SuccessCheck
 from towline.protocol.orders import Exited
 from towline.protocol.queue_job import QueueJob
 
+QUEUES = [None, QueueJob(queue="slurm", output="out", error="out", directory=".")]
+
 # `model WORDS [COMMAND]` prints the words only as it exits, unless it has a command to run after them.
 MODEL = """#include <mpi.h>
 #include <stdio.h>
@@ -235,7 +237,7 @@ def serial(inputs):
     return inputs
 
 
-@pytest.mark.parametrize("queue", [None, QueueJob(queue="slurm", output="out", error="out", directory=".")])
+@pytest.mark.parametrize("queue", QUEUES)
 async def test_the_last_leg_of_a_model_without_mpi_decides(rig, serial, queue):
     options = {"batch": True, "env": {"SAYS": "NORMAL END"}, "queue": queue}
     either = ["./serial 1 | tee log; SAYS=WORDS ./serial 2 | tee -a log"]
@@ -260,3 +262,59 @@ async def test_a_move_does_not_forget_a_leg_without_a_launcher(rig, serial, tmp_
     await run.stop()
     (tmp_path / "go").touch()
     assert "./serial 2`" in (await rig.launch(spec, nodes, checkpoint).report(Exited)).failure
+
+
+CASES = r"""
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+int main(int argc, char **argv) {
+    puts(!strcmp(argv[1], "energy") ? "a tool" : strcmp(getenv("SAYS") ?: "", "FATAL") ? "NORMAL END" : "blew up");
+}
+"""
+
+
+async def test_legs_may_differ_in_a_word_that_names_none_of_the_programs_tools(rig, serial):
+    subprocess.run(["cc", "-xc", "-", "-o", serial / "cases"], input=CASES, text=True, check=True)
+    (serial / "wrap").write_text('#!/bin/sh\n[ $1 = run ] && echo NORMAL END || [ "$SAYS" = FATAL ] || ./serial $1\n')
+    scripts = [
+        "./cases spinup; SAYS=WORDS ./cases main; ./cases energy",
+        "$PWD/cases cold >log; mkdir b; cd b; SAYS=WORDS ../cases warm >log; cat ../log log",
+        "./cases a; SAYS=FATAL ./cases b; SAYS=WORDS ./cases zz",
+        "sh wrap run; SAYS=WORDS sh wrap plot >/dev/null",
+    ]
+    await assert_only_the_model_decides(rig, serial, PRINTED, scripts, batch=True)
+    tools = ["SAYS='NORMAL END' ./serial mdrun; ./serial energy", "./cases run; SAYS=FATAL ./cases --help"]
+    assert not any((await failures_of(rig, serial, PRINTED, tools, batch=True)).values())
+
+
+@pytest.mark.parametrize("queue", QUEUES)
+async def test_a_leg_is_judged_by_its_log_as_that_was_at_its_end(rig, serial, queue):
+    options = {"batch": True, "env": {"SAYS": "NORMAL END"}, "queue": queue}
+    loop = "for i in 1 2; do ./serial $i {}; SAYS=WORDS; done; {}".format
+    scripts = [loop(">log; cat log", ":"), loop(">log; mv log log.$i", "cat log.*"), loop("| tee log.$i", "tail log.*")]
+    await assert_only_the_model_decides(rig, serial, PRINTED, scripts, **options)
+    await assert_only_the_model_decides(rig, serial, IN_LOG, [loop(">leg.$i", "cat leg.* >log")], **options)
+
+
+async def test_later_commands_do_not_crowd_the_legs_out(rig, serial, monkeypatch):
+    monkeypatch.setattr("towline.pilot.node.script_runs._MOST_RUNS", 16)
+    script = "SAYS='NORMAL END' ./serial 1; SAYS=WORDS ./serial 2; for i in $(seq 20); do uname; done"
+    await assert_only_the_model_decides(rig, serial, PRINTED, [script], batch=True)
+
+
+@pytest.mark.parametrize("queue", QUEUES)
+async def test_neither_an_interpreter_nor_a_viewer_is_taken_for_the_model(rig, serial, queue):
+    (serial / "show").write_text("cat log.$1\n"), (serial / "model.sh").write_text("echo $SAYS\n")
+    sound = [
+        "sh - <<'A'\necho $SAYS\nA\nsh - <<A\necho plots\nA\ndate",
+        "bash <model.sh; echo : >plot.sh; bash <plot.sh; date",
+        "./serial >log.1; date >log.2; nl log.1; nl log.2; cat log.1 | nl; date | nl; sh show 1; sh show 2",
+        './serial 1; words=$(./serial 2); echo "$words"',
+        "./serial | tee log; hostname; date",
+        "echo '[ $1 = 2 ] || printenv SAYS; :' >part; sh part 1 | tee log; sh part 2 | tee -a log",
+        "./serial 1 | tee log; ./serial 2 | gzip >log.gz; zcat log.gz",
+        "./serial 1 | tee log.1; ./serial 2 2>&1 | tee log.2 >/dev/null; ./serial 3 | cat >log.3; mv log.3 log",
+    ]
+    options = {"batch": True, "env": {"SAYS": "NORMAL END"}, "queue": queue}
+    assert await failures_of(rig, serial, PRINTED, sound, **options) == dict.fromkeys(sound)

@@ -11,7 +11,6 @@ called MPI_Init. The log of an earlier run is often among the inputs, and a scri
 """
 
 import asyncio
-import functools
 import os
 from collections.abc import Iterator
 from pathlib import Path
@@ -24,6 +23,7 @@ from towline.pilot.lead.last_steps import LastSteps, StepWords
 from towline.pilot.lead.old_logs import OldLogs
 from towline.pilot.lead.serial_legs import SerialLegs
 from towline.pilot.node.words import holds_words
+from towline.pilot.node.written_words import pieces_of, was_written
 from towline.protocol.gang import Failure, Printer, Search, SearchBeforeStart
 from towline.protocol.jobs import SuccessCheck
 from towline.protocol.levels import Since
@@ -31,7 +31,6 @@ from towline.store.api import Reader
 from towline.store.paged.names import input_index, is_input
 from towline.store.tree import Entry, File, HardLink, cut_extent, read_tree
 
-_READ_BYTES = 1 << 20
 _START = "MPI_Init, or a batch script's first step"
 _IF_EARLY = "If the model runs earlier, and only a later tool has MPI, run that tool in --after"
 _ONLY_TRACED = "is only in a shell's trace of the script's own commands"
@@ -102,11 +101,10 @@ async def _search_legs(check: SuccessCheck, last: LastSteps, nodes: Gang) -> str
 async def _search_runs(check: SuccessCheck, nodes: Gang, old_logs: OldLogs) -> str | None:
     """The same for a script without steps."""
     runs = nodes.own.files.counted.runs
-    if len({run.likeness for run in runs}) == len(runs):
+    if len({run.likeness for run in runs}) == len({run.program or run.likeness for run in runs}) == len(runs):
         return None
     paths, traced = await _matches(check.file, nodes) if check.file else [], await old_logs.traced()
-    was_written = functools.partial(_was_written, check.text, traced, nodes)
-    if not (leg := await SerialLegs(nodes, check.text, traced, paths, was_written).silent_leg()):
+    if not (leg := await SerialLegs(nodes, check.text, traced, paths).silent_leg()):
         return None
     remedy = "If that is no leg of the model, run it in --after"
     return f"its last leg, `{leg.command}`, did not give {check.text!r}, as an earlier one had. {remedy}"
@@ -115,23 +113,7 @@ async def _search_runs(check: SuccessCheck, nodes: Gang, old_logs: OldLogs) -> s
 async def _wrote(step: StepWords, paths: list[Path], nodes: Gang) -> bool:
     """Whether the step wrote the text to one of these files while it ran alone."""
     period = (OF_THE_MODEL if step.has_model else IN_A_STEP) + step.place
-    return await _was_written(step.text, "", nodes, paths, range(period, period + 1))
-
-
-async def _was_written(text: str, traced: str, nodes: Gang, paths: list[Path], periods: range) -> bool:
-    files = nodes.own.files
-    for path in paths:
-        spans = inode.counted.within() if (inode := files.inode_at(path)) and inode.counted else []
-        if written := [(start, end) for start, end, written_in in spans if written_in in periods]:
-            await files.materialize(path)
-            if await asyncio.to_thread(_holds_within, path, written, text, traced):
-                return True
-    return False
-
-
-def _holds_within(path: Path, ranges: list[tuple[int, int]], text: str, traced: str) -> bool:
-    with path.open("rb") as file:
-        return any(holds_words(_pieces(file.fileno(), start, end), text, traced) for start, end in ranges)
+    return await was_written(step.text, "", nodes.own.files, paths, range(period, period + 1))
 
 
 async def _matches(pattern: str, nodes: Gang) -> list[Path]:
@@ -251,9 +233,5 @@ def _stretches(path: Path, skipped: list[tuple[int, int]]) -> Iterator[Iterator[
     size_bytes, start = path.stat().st_size, 0
     with path.open("rb") as file:
         for end, next_start in (*sorted(skipped), (size_bytes, size_bytes)):
-            yield _pieces(file.fileno(), start, end)
+            yield pieces_of(file.fileno(), start, end)
             start = max(start, next_start)
-
-
-def _pieces(fd: int, start: int, end: int) -> Iterator[bytes]:
-    return (os.pread(fd, min(_READ_BYTES, end - offset), offset) for offset in range(start, end, _READ_BYTES))

@@ -41,7 +41,7 @@ class ModelMarks:
         self._check = context.launch.spec.success
         self._files, self._steps, self.output, self._tasks = files, steps, output, tasks
         is_serial = context.launch.spec.batch or context.launch.spec.ranks == 1
-        self._runs = ScriptRuns(files, output, processes) if is_serial else None
+        self._runs = ScriptRuns(context, files, output, processes) if is_serial and self._check else None
         self._await_start, self._loop = await_start, asyncio.get_running_loop()
         self._listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
         with (context.run_dir / "mpi-start.sock").address() as path:

@@ -18,7 +18,7 @@ import msgspec
 from towline.host.tasks import Wakeup
 from towline.pilot.contracts import STDOUT_MODE
 from towline.pilot.node.last_lines import last_line_of, says_more
-from towline.pilot.node.words import WordSearch
+from towline.pilot.node.words import Traced, WordSearch
 from towline.protocol.base import Digest
 from towline.protocol.gang import Printer
 from towline.protocol.progress import PrintedLine
@@ -73,7 +73,7 @@ class Spool:
         with self._path.open("rb") as file:
             return start + os.pread(file.fileno(), most_bytes - len(start), max(0, offset - len(self._rest)))
 
-    async def contains(self, text: str, offset: int, end: int | None, traced: str = "") -> bool:
+    async def contains(self, text: str, offset: int, end: int | None, traced: Traced = "") -> bool:
         end, search = self.size_bytes if end is None else end, WordSearch(text, traced)
         while offset < end and (data := await self.read(offset, min(CHUNK_BYTES, end - offset))):
             if search.feed(data):
@@ -267,13 +267,18 @@ class Output:
                 printers.add("a rank")
         return printers
 
+    def is_pipe_of(self, rank: int, link: bytes) -> bool:
+        """Whether a descriptor with that link in /proc leads to the rank's stdout or stderr."""
+        ours = (fd for fd, spool in self._pipes.items() if spool in self._spools[rank])
+        return any(link == b"pipe:[%d]" % os.fstat(fd).st_ino for fd in ours)
+
     def sizes_of(self, rank: int) -> list[int]:
         """Of its stdout and stderr."""
         self._drain()
         return [spool.size_bytes for spool in self._spools[rank]]
 
     async def contains_between(
-        self, rank: int, text: str, traced: str, starts: list[int], ends: list[int] | None
+        self, rank: int, text: str, traced: Traced, starts: list[int], ends: list[int] | None
     ) -> bool:
         """Takes what `sizes_of` gave."""
         parts = zip(self._spools[rank], starts, ends or self.sizes_of(rank), strict=True)

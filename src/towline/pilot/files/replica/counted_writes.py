@@ -25,9 +25,16 @@ class Run(msgspec.Struct, omit_defaults=True):
     start: Moment
     end: Moment | None = None
     is_alone: bool = True
-    logs: list[bytes] = []  # the files that are its stdout and stderr
+    logs: list[bytes] = []  # the files that are its stdout and stderr, or that get a copy of those
     callers_logs: list[bytes] = []
     prints_elsewhere: bool = False  # its stdout is no such file
+    program: bytes = b""  # from the job's directory, if it is one of the job's files
+    is_seen: bool = False  # all that it prints gets to `logs` or to the script's output, perhaps through `tee`
+    # What stood before the success text on the first few lines that had come there by its end. None: that is unknown.
+    line_starts: list[str] | None = None
+    handed: list[bytes] = []  # the job's own files that it, or a tool that it ran, was given
+    is_viewer: bool = False  # the text was in one of those before
+    calls: list[bytes] = []  # the first few programs that it ran
 
 
 class SavedWrites(msgspec.Struct):
