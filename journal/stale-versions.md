@@ -17,7 +17,7 @@ the user's directory (`client/late_inputs.py`) and with other jobs' writes (`cli
 | Judge against the directory alone | Not built. It lacks the jobs that are not back, and cannot fail a writer whose reader was reported. |
 | A record for each job in the ledger | Not built. Each member would read all others' records. SQLite indexes them by path. |
 | Fail every vain look before an append to a table that a rival has begun | Not built, since Fortran's `open` looks first. It fails only if both began with the same line, as when each writes the head. |
-| Forget a look that the job answers with `touch` | Chosen later, since [equal first lines failed sound members](bugs/equal-first-lines-fail-appenders.md). It lets [a head that follows such a `touch`](bugs/head-after-touch-comes-twice.md) come twice. |
+| Forget a look that the job answers with `touch` | Chosen later, since [equal first lines failed sound members](bugs/equal-first-lines-fail-appenders.md). It let [a head that follows such a `touch`](bugs/head-after-touch-comes-twice.md) come twice, so the scripts must now show that nothing else depends on the look. |
 
 **A wrong guess.** `sbatch --wrap 'cat obs'; echo new >obs` seemed to escape the new check. On a loaded machine the job had read the file 0.1 to
 0.5 s before `sbatch` returned, so it had used no stale version. The tests therefore hold the job back.
@@ -26,10 +26,10 @@ the user's directory (`client/late_inputs.py`) and with other jobs' writes (`cli
 batch script's job holds about 12 bytes for each input that was read. A poll reads an ended job's two trees once more. None of this was timed.
 
 **What is not found.**
-- A file that a job misses only in a listing, finds only by `stat`, or reaches through a link that was pointed elsewhere. A static program's vain looks.
-- A change between a job's first read of a file and a later one.
+- A static program's looks, listings and later reads.
+- A name in a listing that [nothing shows the job to be after](what-a-listing-was-for.md), and a change of a file while the job keeps it open.
 - A change is dated by the file's last one, a job's removal or `mv` by its end, and the user's removal by the folder. So a use before that time passes.
 - Times come from the clocks of several hosts. A use within their difference of a change may be misjudged either way.
 
-Listings, tests and links have [a case](bugs/listing-misses-your-change.md), and so has [the later read](bugs/second-read-misses-your-edit.md).
+[Listings, tests and links](bugs/listing-misses-your-change.md) and [later reads](bugs/second-read-misses-your-edit.md) were added afterwards.
 A check for which the stores do not answer was at first skipped, and [now fails](bugs/unchecked-job-passes-in-silence.md).

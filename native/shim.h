@@ -70,6 +70,8 @@ enum { SHIM_KEEPS_LINK = 1, SHIM_READS = 2 };
 long shim_find(const char *path, int use, char *out, long room);
 /* Fails the job if `fd` stands in for a directory whose names cannot be shown. Returns 0 or -errno. */
 long shim_check_listing(int fd);
+/* Whether Python has opened the thread's last directory to import from it. It says so once. */
+int shim_lists_for_import(void);
 /* False on the machine that submitted the job. There only paths that lead out of the bundle need shim_find. */
 int shim_asks_about_all_paths(void);
 /* Whether the job has a key. If so, call shim_note_date whenever `stat` has shown `caller` a directory or a link. */

@@ -14,7 +14,7 @@ A job that answers the look by writing the head still fails, and is now told tha
 exact: a job makes the same calls whether or not its first line depends on the look. So jobs still fail if they look, use no `touch`, and
 begin with the same line in any case, as a Fortran program's banner does.
 
-**Cost.** [A head that is written only together with the `touch`](head-after-touch-comes-twice.md) comes twice, as it did in `1d6c495b`.
+**Cost.** [A head that is written only together with the `touch`](head-after-touch-comes-twice.md) came twice, as it did in `1d6c495b`, until that was mended.
 
 **Test.** `tests/end_to_end/test_rivals.py`: `test_equal_first_lines_are_no_head_if_the_file_was_made_by_touch`.
 

@@ -1,19 +1,15 @@
 # A job of the stand-ins completes on a stale glob, on a test for a removed file, or on a link that now leads elsewhere
 
-**Open.** `tests/known_issues/cases/listing-misses-your-change/` shows it.
+Found by a model trying what the journal admits.
 
-Kind: wrong answer
-Rank: 2
-Area: Chains
-Promise: workflows.md, "A job fails if one shared directory would have shown it something else". That page admits this gap.
-Trigger: While three jobs wait, the user adds `obs/b`, removes `GO_ON`, and points the link `forcing` at another year. The jobs then run `cat obs/*`, `test -e GO_ON` and `cat forcing`.
-Expected: Each sees the change, or reads `FAILED`.
-Got: None sees it, and all read `COMPLETED`.
-Cause: `native/files/uses.c` logs only reads of regular files, and vain looks. Counting every listing would fail sound jobs, since Python lists its script's folder, where users add files all day. Tests that succeed, and links that are followed, could be logged. That was not tried.
-Repeats: 2 of 2
-Control: Jobs that open a new or removed file by its name fail, and name it.
-Avoid: Finish a directory before you submit from it, or send later files with `towline put`.
-Made by: no fix
-Found by: a model trying what the journal admits
+**How it showed.** While three jobs waited, the user added `obs/b`, removed `GO_ON`, and pointed the link `forcing` at another year. The jobs ran `cat obs/*`, `test -e GO_ON` and `cat forcing`, saw none of that, and read `COMPLETED`.
 
-A fix passed this case, and was undone because it failed sound jobs: see [the attempt](../counting-listings-as-uses.md).
+**Cause.** `native/files/uses.c` logged only reads of regular files, and vain looks.
+
+**Fix.** A batch script's job also records the inputs that it finds, the links that it follows and the folders that it lists (`Sights`). These are judged against the user and against unordered jobs. [Which names of a listing count](../what-a-listing-was-for.md) is a decision of its own.
+
+**Cost.** In a batch script's job, an `open`, `access`, `chdir` or rewind takes one more system call, and each link on its path another. A use of an input takes three more to log it, at most once in 17 ms for each process. Each cut holds about 12 bytes for each input that was found, and up to 64 KiB of the script. None of this was timed. Other jobs only test a flag.
+
+**Test.** `tests/end_to_end/test_stale_names.py` and `tests/client/test_listings.py`.
+
+**For users.** If you added or removed files, or changed links, while jobs of the stand-ins waited or ran, check the results of those that used globs, tests or those links.

@@ -1,19 +1,17 @@
 # A job of the stand-ins reads an input again after its user has edited it, and completes with the old version
 
-**Open.** `tests/known_issues/cases/second-read-misses-your-edit/` shows it.
+Found by a model trying what the journal admits.
 
-Kind: wrong answer
-Rank: 2
-Area: Chains
-Promise: workflows.md, "A job fails if one shared directory would have shown it something else". That page admits this gap.
-Trigger: The job reads `namelist`, the user edits it, and the job reads it again, as for its second leg.
-Expected: The new content, or `FAILED` with the file's name.
-Got: The old content, and `COMPLETED`.
-Cause: `native/files/uses.c` logs only the first read of an input on each node, and `pilot/files/replica/uses.py` keeps the earliest. A fix would log each later opening that leads to a read, and keep the last. It was not tried.
-Repeats: 2 of 2
-Control: Without the first read, the job fails and names the file.
-Avoid: Send a file that you edit during a job with `towline put`.
-Made by: no fix
-Found by: a model trying what the journal admits
+**How it showed.** The job read `namelist`, the user edited it, and the job read the old text again and completed.
 
-A fix passed this case, and was undone because it failed sound jobs: see [the attempt](../counting-listings-as-uses.md).
+**Cause.** Only the first read of an input on each node was logged, and the earliest was kept.
+
+**Fix.** Each opening or rewind lets the next read be logged again, each `exec` counts as a read, and the last is kept.
+
+**Other options.** Logging every read would fail a sound job that keeps a file open while the user replaces or removes it. A restore maps a job's programs again, so that is no later read either.
+
+**Cost.** As for [listings](listing-misses-your-change.md).
+
+**Test.** `test_a_later_read_counts_if_the_file_was_opened_anew` in `tests/end_to_end/test_stale_names.py`.
+
+**For users.** If you edited an input while a job of the stand-ins ran, that job's later steps read the old version.

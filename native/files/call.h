@@ -185,6 +185,11 @@ __attribute__((noinline)) void redirect_batch_script(struct call *call);
 /* uses.c. The first comes before a read, and returns 0 or a verdict. The second takes a path that has been mapped. */
 long note_first_read(struct call *call, struct entry *entry);
 __attribute__((noinline)) void note_sought(int at, const char *path);
+/* These are for a job that `has_rivals`. The first two are called by handlers, and return 0 or a verdict. */
+__attribute__((noinline)) long note_listing(struct call *call, struct entry *directory, int64_t position);
+__attribute__((noinline)) long note_status_seen(struct call *call, struct entry *entry);
+__attribute__((noinline)) void note_use(const struct call *call, long result);
+__attribute__((noinline)) void note_link_followed(int at, const char *path);
 /* disarmed.c. The call is in its *at form. */
 int is_an_action(const struct call *call);
 /* guard.c */

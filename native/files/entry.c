@@ -260,6 +260,8 @@ __attribute__((always_inline)) static inline long make_mapped_call(struct call *
     int changes_descriptors = number == SYS_close || number == SYS_close_range || number == SYS_dup2 ||
                               number == SYS_dup3 || (number == SYS_fcntl && (int)call->arg[1] == F_SETFL);
     if (changes_descriptors) forget_descriptors();
+    int is_noted_first = number == SYS_execve || number == SYS_chdir;
+    if (is_noted_first && file_table->has_rivals) note_use(call, 0);
 again:;
     uint64_t stamp = names_stamp();
     long result = dispatch(call);
@@ -273,6 +275,8 @@ again:;
         if (may_be_outside && result >= 0) run(call, on_opened);
     }
     if (result == -ENOENT && (result = judge_miss(call, stamp)) == AGAIN) goto again;
+    int may_be_use = number != SYS_read && number != SYS_write && !is_noted_first;
+    if (may_be_use && file_table->has_rivals && (result >= 0 || result == -ENOENT)) note_use(call, result);
     if (result == -ENOENT && is_look(number)) {
         int has_start = number != SYS_access && number != SYS_execve;
         note_sought(has_start ? call->arg[0] : AT_FDCWD, (char *)call->arg[has_start]);
@@ -416,6 +420,7 @@ __attribute__((used)) IN_ONE_FRAME static long stat_from_libc(long a, long b, lo
     long result = may_try ? run_stat(&call) : NEEDS_MAPPING;
     if (result == -ENOENT && (stamp || names_stamp())) result = NEEDS_MAPPING; /* and so `judge_miss` */
     if (result == -ENOENT) note_sought(call.arg[0], path);
+    if (file_table->has_rivals && (!result || result == -ENOENT)) note_use(&call, result);
     if (result != NEEDS_MAPPING) return with_errno(result);
     return from_libc(a, b, c, d, 0, 0, code | (call.is_unmapped ? TRIED_UNMAPPED : 0), 0, 0);
 }

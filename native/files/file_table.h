@@ -142,6 +142,7 @@ struct file_table {
     _Atomic uint8_t used_marks[SLOTS + MORE_SLOTS], mapped_marks[SLOTS + MORE_SLOTS]; /* for the proxy's audit */
     _Atomic int64_t layings; /* a stamp, renewed after deferred files are laid out; 0 if none was ever deferred */
     _Atomic uint32_t deferred_names[DEFERRED_NAMES]; /* by hash: how often a deferred file has got such a name */
+    uint64_t has_rivals; /* the job is a batch script's, so uses.c logs more */
 };
 
 /* Follows the file table in its file, and takes the files beyond FIRST_FILES. Its slots are numbered from SLOTS. Few
@@ -158,7 +159,8 @@ enum {
 };
 
 enum { CREATED, LINKED, REMOVED, RENAMED, WROTE, APPENDED, RESIZED, TOUCHED, NOT_FOUND /* to be removed or renamed */ };
-enum { SOUGHT = NOT_FOUND + 1, FIRST_READ }; /* like NOT_FOUND these change nothing, and no other node hears of them */
+/* Like NOT_FOUND these change nothing, and no other node hears of them. */
+enum { SOUGHT = NOT_FOUND + 1, FIRST_READ /* since the file was opened or rewound */, FOUND, LISTED };
 enum { MOST_INPUTS = 1 << 24 }; /* an input's id is lower: see store/paged/names.py */
 enum { AFRESH = 1 << 16 }; /* beside the mode in CREATED: the call would have emptied or refused an existing file */
 enum { TIMED = 0x100 }; /* in `kind`. Without it, as from the first release, `time_ns` is the file's mtime afterwards */

@@ -128,6 +128,7 @@ long on_list(struct call *call) {
     long more = directory->flags & OUTSIDE && directory->flags & UNLOCKED ? open_elsewhere(call, &status) : PASS;
     if (more == ASK) return ASK;
     if (!(directory->flags & OUTSIDE)) {
+        if (file_table->has_rivals && (result = note_listing(call, directory, position))) return result;
         note_read(directory, fd);
     } else if (SYS(lseek, fd, AT_END, SEEK_SET) != AT_END) { /* this file system cannot hold such positions */
         if (more >= 0) SYS(close, more);

@@ -63,7 +63,11 @@ static long read_link(struct walk *walk) {
 
 /* `name` is the last component of the walk's place. */
 static long read_link_unless_known(struct walk *walk, const char *name, long name_bytes) {
-    if (walk->mount) return *link_name_flag(file_table, name, name_bytes) ? read_link(walk) : -EINVAL;
+    if (walk->mount) {
+        if (!*link_name_flag(file_table, name, name_bytes)) return -EINVAL;
+        if (file_table->has_rivals) note_link_followed(AT_FDCWD, walk->out);
+        return read_link(walk);
+    }
     uint64_t key = walk->may_change ? 0 : key_of_no_link(walk->shown, walk->length);
     if (is_remembered(key)) return -EINVAL;
     long length = read_link(walk);

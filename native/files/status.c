@@ -100,6 +100,7 @@ static long on_stat(struct call *call) {
     if (entry) {
         if (entry->flags & FOREIGN) return need(call, (struct request){RECALL, entry->id});
         if (await_batch(entry)) return AGAIN;
+        if (file_table->has_rivals && (result = note_status_seen(call, entry))) return result;
         if (S_ISREG(status->st_mode) && (result = mend_if_torn(call, entry, status->st_size))) return result;
         if ((result = count_blocks(call, entry, status))) return result;
         show_own(entry, status, &birth);

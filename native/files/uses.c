@@ -1,4 +1,6 @@
-/* Logs which inputs a process reads, and which paths it looks for in vain. See pilot/files/replica/uses.py. */
+/* Logs which inputs a process reads or finds, what it lists, and what it looks for in vain.
+ * See pilot/files/replica/uses.py. */
+#include "batch_script.h"
 #include "mounts.h"
 #include "times.h"
 #include <signal.h>
@@ -6,36 +8,41 @@
 enum { RECENT_LOOKS = 256, PERIOD_BITS = 24 }; /* a process logs one path at most once in 17 ms */
 
 /* Needs no lease, since nothing changes. Signals wait, as a handler that used a file would need the log's lock. */
-static long log_use(struct call *call, struct entry *entry, int kind, const char *path) {
+static long log_use(struct call *call, struct entry *entry, int kind, int detail, const char *path) {
     long verdict = require_log_room(call);
     if (verdict) return verdict;
     uint64_t mask;
     SYS(rt_sigprocmask, SIG_BLOCK, &(uint64_t){-1}, &mask, sizeof mask);
-    record(call, entry, (struct record){kind, .second_bytes = strlen(path), .time_ns = time_of_change()}, "", path);
+    struct record what = {kind, .second_bytes = strlen(path), .a = detail, .time_ns = time_of_change()};
+    record(call, entry, what, "", path);
     SYS(rt_sigprocmask, SIG_SETMASK, &mask, 0, sizeof mask);
     return 0;
 }
 
 long note_first_read(struct call *call, struct entry *entry) {
     if (entry->id >= MOST_INPUTS || attributes_of(entry)->is_read_logged) return 0;
-    long verdict = log_use(call, entry, FIRST_READ, "");
+    long verdict = log_use(call, entry, FIRST_READ, 0, "");
     if (!verdict) attributes_of(entry)->is_read_logged = 1;
     return verdict;
 }
 
-static long on_sought(struct call *call) {
+static long log_unless_recent(struct call *call, struct entry *entry, int kind, int detail, const char *path) {
     static _Atomic uint64_t recent[RECENT_LOOKS];
+    uint64_t hash = hash_bytes(hash_name(entry->id, "") + kind, path, strlen(path));
+    uint64_t look = hash + (time_of_change() >> PERIOD_BITS);
+    if (recent[hash % RECENT_LOOKS] == look) return 0;
+    long verdict = log_use(call, entry, kind, detail, path);
+    if (!verdict) recent[hash % RECENT_LOOKS] = look;
+    return verdict;
+}
+
+static long on_sought(struct call *call) {
     const char *path = (char *)call->arg[1];
     struct stat status;
     if (SYS(newfstatat, call->arg[0], "", &status, AT_EMPTY_PATH)) return 0;
     struct entry *start = file_table_find(file_table, status.st_dev, status.st_ino);
     if (!start || (start->flags & OUTSIDE && start->id != ROOT_ID)) return 0;
-    uint64_t hash = hash_bytes(start->id, path, strlen(path));
-    uint64_t look = hash + (time_of_change() >> PERIOD_BITS);
-    if (recent[hash % RECENT_LOOKS] == look) return 0;
-    long verdict = log_use(call, start, SOUGHT, path);
-    if (!verdict) recent[hash % RECENT_LOOKS] = look;
-    return verdict;
+    return log_unless_recent(call, start, SOUGHT, 0, path);
 }
 
 void note_sought(int at, const char *path) {
@@ -45,4 +52,86 @@ void note_sought(int at, const char *path) {
         path += sizeof ROOT_PATH;
     }
     if (*path != '/') run(&(struct call){.arg = {at, (long)path}}, on_sought);
+}
+
+static long log_found(struct call *call, struct entry *entry) {
+    return entry->id < MOST_INPUTS ? log_unless_recent(call, entry, FOUND, 0, "") : 0;
+}
+
+/* One more than the descriptors' generation at the thread's last listing, which lasts until it closes one. */
+static __thread __attribute__((tls_model("initial-exec"))) uint64_t listing_generation;
+
+static int prints_to_log(void) {
+    struct stat output;
+    if (SYS(fstat, STDOUT_FILENO, &output) || S_ISCHR(output.st_mode)) return 1;
+    struct entry *entry = entry_of(&output);
+    const char *logs = getenv(LOGS_VARIABLE);
+    if (!entry || !logs) return 0;
+    char name[LOG_NAME_BYTES] = ".";
+    strcpy(put_number(name + 1, entry->id, 10), "/");
+    return strstr(logs, name) != 0;
+}
+
+long note_listing(struct call *call, struct entry *directory, int64_t position) {
+    listing_generation = descriptor_generation() + 1;
+    if (position || shim_lists_for_import()) return 0;
+    return log_unless_recent(call, directory, LISTED, prints_to_log(), basename(shim_executable()));
+}
+
+/* `ls -l` looks at each name while it lists, and `find` by the folder's descriptor. That is part of the listing. */
+long note_status_seen(struct call *call, struct entry *entry) {
+    const char *path = (char *)call->arg[1];
+    int at = call->arg[0], is_by_name = path && *path && (at == AT_FDCWD || at == ROOT_FD || *path == '/');
+    return is_by_name && listing_generation != descriptor_generation() + 1 ? log_found(call, entry) : 0;
+}
+
+enum finding { TESTED, OPENED, EXECUTED };
+
+static long on_found(struct call *call) {
+    struct stat status;
+    if (SYS(newfstatat, call->arg[0], call->arg[1], &status, call->arg[2])) return 0;
+    struct entry *entry = file_table_find(file_table, status.st_dev, status.st_ino);
+    if (!entry || entry->flags & OUTSIDE || entry->id >= MOST_INPUTS) return 0;
+    if (call->arg[3] == EXECUTED) return log_use(call, entry, FIRST_READ, 0, "");
+    if (call->arg[3] == OPENED && !S_ISREG(status.st_mode)) return 0;
+    if (call->arg[3] == OPENED) attributes_beside(file_table, entry)->is_read_logged = 0;
+    return log_found(call, entry);
+}
+
+static void note_found(int at, const char *path, int flags, enum finding how) {
+    run(&(struct call){.arg = {at, (long)path, flags, how}}, on_found);
+}
+
+void note_link_followed(int at, const char *path) {
+    if (listing_generation != descriptor_generation() + 1) note_found(at, path, AT_SYMLINK_NOFOLLOW, TESTED);
+}
+
+/* For the links that the kernel has followed. mapping.c knows of the others. */
+static void note_links_in(int at, const char *path) {
+    for (const char *name = path, *end; *name; name = end + strspn(end, "/")) {
+        end = strchrnul(name, '/');
+        if (end == name || end - path >= PATH_MAX || !*link_name_flag(file_table, name, end - name)) continue;
+        char start[end - path + 1];
+        *(char *)mempcpy(start, path, end - path) = 0;
+        note_link_followed(at, start);
+    }
+}
+
+void note_use(const struct call *call, long result) {
+    const long *a = call->arg;
+    long number = call->number;
+    if (number == SYS_lseek && !result && (int)a[2] == SEEK_SET) note_found(a[0], "", AT_EMPTY_PATH, OPENED);
+    int is_stat = number == SYS_newfstatat || number == SYS_statx;
+    int has_start = is_stat || number == SYS_openat || number == SYS_readlinkat || number == SYS_faccessat ||
+                    number == SYS_faccessat2;
+    if (!has_start && number != SYS_access && number != SYS_execve && number != SYS_chdir) return;
+    int at = has_start ? a[0] : AT_FDCWD;
+    const char *path = (char *)a[has_start];
+    if (!path || !*path) return;
+    if (at == AT_FDCWD || at == ROOT_FD || number == SYS_openat) note_links_in(at, path);
+    if (result < 0 || is_stat || number == SYS_readlinkat) return;
+    if (number == SYS_openat)
+        note_found(result, "", AT_EMPTY_PATH, OPENED);
+    else
+        note_found(at, path, 0, number == SYS_execve ? EXECUTED : TESTED);
 }

@@ -63,6 +63,14 @@ static void run_proxys_code(void) {
     python.PyGILState_Release(state);
 }
 
+static TLS int has_opened_for_import;
+
+int shim_lists_for_import(void) {
+    int result = has_opened_for_import;
+    has_opened_for_import = 0;
+    return result;
+}
+
 EXPORT DIR *opendir(const char *path) {
     char module[128] = "";
     int error = errno;
@@ -70,10 +78,13 @@ EXPORT DIR *opendir(const char *path) {
     if (has_code && is_interpreter(__builtin_return_address(0))) {
         if (!has_run_code) run_proxys_code();
         name_running_module(module, sizeof module);
+    } else if (!has_code) {
+        name_calling_module(__builtin_return_address(0), module, sizeof module);
     }
     errno = error;
-    python_lister = *module ? module : 0;
+    python_lister = has_code && *module ? module : 0;
     DIR *directory = NEXT(opendir)(path);
+    has_opened_for_import = directory && (strstr(module, "importlib") || !strncmp(module, "pkg", 3));
     python_lister = 0;
     return directory;
 }

@@ -1,19 +1,41 @@
-"""What an ended job has read, looked for in vain and changed, by absolute path."""
+"""What an ended job has read, found, listed, looked for in vain and changed, by absolute path."""
 
 import asyncio
 import functools
 import os
-from collections.abc import Collection
-from dataclasses import dataclass
+from collections import defaultdict
+from collections.abc import Collection, Iterator, Mapping
+from dataclasses import dataclass, field
 
 from towline.client.download import open_snapshot
+from towline.client.listings import Listing, listing_of
 from towline.client.session import Session
+from towline.programs.name_uses import NameUses
 from towline.protocol.jobs import JobStatus
 from towline.protocol.software import KNOWN_CACHE
+from towline.store.api import StoreError
 from towline.store.looks import SHAPE
-from towline.store.tree import WAS_PUT, Directory, File, Tree, Write, read_tree
+from towline.store.tree import (
+    WAS_PUT,
+    Directory,
+    File,
+    Sights,
+    Symlink,
+    Tree,
+    Write,
+    follow_links,
+    parents_of,
+    read_tree,
+)
+from towline.store.tree_content import StoredContent
 from towline.store.tree_history import Run, Tracked
 from towline.store.tree_namespace import Namespace
+
+_MOST_SCRIPTS, _MOST_SCRIPT_BYTES = 100, 1 << 16
+
+
+def name_of(path: bytes) -> str:
+    return os.fsdecode(os.path.basename(path))
 
 
 @dataclass
@@ -24,6 +46,7 @@ class JobUses:
     before: Namespace
     after: Namespace
     exempt: set[bytes]
+    scripts: NameUses = field(default_factory=NameUses)
 
     @classmethod
     async def read(cls, session: Session, job: JobStatus, exempt: Collection[str] = ()) -> "JobUses":
@@ -36,6 +59,32 @@ class JobUses:
         paths = {before.resolve(os.path.join(before.directory, os.fsencode(path))) for path in exempt if path}
         logs = {path for path, history in inputs.history.items() if history.is_log}
         return cls(job, inputs, output, before, after, paths | logs)
+
+    async def read_scripts(self, session: Session) -> None:
+        """The job's own, and the small texts among its inputs that it has read, and that may be called from there."""
+        assert self.job.inputs
+        content = StoredContent([session.store.reader(self.job.inputs.sites)])
+        texts = [os.fsdecode(self._sights.script)]
+        read = ((os.fsdecode(path), self.before.entries[path]) for path in self._by_path(self.output.reads))
+        small = {path: each for path, each in read if isinstance(each, File) and each.size_bytes <= _MOST_SCRIPT_BYTES}
+        room = _MOST_SCRIPTS
+        for names in (NameUses([text]).names for text in texts):  # which grow meanwhile
+            for path in [path for path in small if os.path.basename(path) in names or path.endswith((".sh", ".py"))][
+                :room
+            ]:
+                room -= 1
+                try:
+                    data = await content.read(small.pop(path), 0, _MOST_SCRIPT_BYTES)
+                except StoreError as error:
+                    if error.code not in ("lost", "moved"):  # as an earlier leg's delivered file may be
+                        raise
+                else:
+                    texts += [os.fsdecode(data)] * (b"\0" not in data)
+        self.scripts = NameUses(texts)
+
+    @property
+    def _sights(self) -> Sights:
+        return self.output.sights or Sights()
 
     @property
     def submitted_ns(self) -> int:
@@ -54,7 +103,7 @@ class JobUses:
     def looks(self) -> dict[bytes, int]:
         """As in `Tree.looks`, past links. Without what the job was given, and so must have removed itself."""
         looks: dict[bytes, int] = {}
-        for key, time_ns in sorted(self.output.looks.items(), key=lambda look: look[1]):
+        for key, time_ns in sorted([*self.output.looks.items(), *self._before_heads()], key=lambda look: look[1]):
             path = self.after.resolve(key.removeprefix(SHAPE))
             if key.startswith(SHAPE):
                 looks[key] = looks[SHAPE + path + b"/" * key.endswith(b"/")] = time_ns
@@ -62,16 +111,86 @@ class JobUses:
                 looks[path] = time_ns
         return looks
 
+    def _before_heads(self) -> Iterator[tuple[bytes, int]]:
+        """The tests on which the first line may depend of a file that the job made empty."""
+        for path, time_ns in self._sights.touched.items():
+            is_filled = isinstance(made := self.after.entries.get(self.after.resolve(path)), File) and made.size_bytes
+            if is_filled and not self.scripts.only_touches_if_missing(name_of(path)):
+                yield path, time_ns
+        for path in self.after.entries.keys() - self.before.entries.keys():
+            if self.scripts.writes_if_empty(name_of(path)) and (write := self.writes.get(path)) and write.is_append:
+                yield path, write.at_ns
+
     def was_put(self, path: bytes) -> bool:
         return self.output.looks.get(path) == WAS_PUT
 
     @functools.cached_property
     def reads(self) -> dict[bytes, int]:
+        """To find that a file is empty is to read it."""
+        entries = self.before.entries
+        reads = {path: at for path, at in self._by_path(self.output.reads).items() if isinstance(entries[path], File)}
+        for path, at_ns in self._by_path(self._sights.found).items():
+            if isinstance(file := entries[path], File) and not file.size_bytes:
+                is_tested = self.scripts.writes_if_empty if path in self.writes else self.scripts.tests_size_of
+                if is_tested(name_of(path)):
+                    reads[path] = max(at_ns, reads.get(path, 0))
+        return reads
+
+    def _by_path(self, times_ns: Mapping[int, int]) -> dict[bytes, int]:
         """A file counts under each of its names."""
-        entries, reads = self.before.entries, self.output.reads
-        by_entry = {id(each): reads[at] for at, each in enumerate(entries.values()) if at in reads}
-        read = ((path, each) for path, each in entries.items() if id(each) in by_entry and isinstance(each, File))
-        return {path: by_entry[id(each)] for path, each in read if self.counts(path)}
+        entries = self.before.entries
+        by_entry = {id(each): times_ns[at] for at, each in enumerate(entries.values()) if at in times_ns}
+        return {
+            path: by_entry[id(each)] for path, each in entries.items() if id(each) in by_entry and self.counts(path)
+        }
+
+    @functools.cached_property
+    def found(self) -> dict[bytes, int]:
+        """The inputs that it saw to be there. Not those that it changed, since `rm -f` and `mkdir -p` look first."""
+        found, entries = self._by_path(self._sights.found), self.before.entries
+        seen = [(link, at_ns) for path, at_ns in found.items() for link in self._links_from(path)]
+        for folder, listing in self.listings.items():
+            names = (name for name in self.before.names_in(folder) if listing.is_after(os.fsdecode(name)))
+            seen += ((folder + b"/" + name, listing.at_ns) for name in names)
+        for path, at_ns in seen:
+            found[path] = max(at_ns, found.get(path, 0))
+        changed = {each for path in (*self.writes, *self.exempt) for each in (path, *parents_of(path))}
+        return {
+            path: at_ns
+            for path, at_ns in found.items()
+            if path not in changed
+            and self.counts(path)
+            and (left := self.after.entries.get(path))
+            and (isinstance(left, Directory) or left.mtime_ns == entries[path].mtime_ns)
+        }
+
+    def _links_from(self, path: bytes) -> list[bytes]:
+        links = []
+
+        def link_at(place: bytes) -> bytes | None:
+            if not isinstance(link := self.before.entries.get(place), Symlink):
+                return None
+            links.append(place)
+            return link.target
+
+        if isinstance(self.before.entries[path], Symlink):
+            follow_links(path, link_at)
+        return links
+
+    @functools.cached_property
+    def listings(self) -> dict[bytes, Listing]:
+        listings, links = {}, defaultdict[bytes, list[bytes]](list)
+        for path, entry in self.after.entries.items() if self._sights.listed else ():
+            if isinstance(entry, Symlink):
+                links[self.after.resolve(path)].append(path)
+        for folder, times_ns in self._sights.listed.items():
+            others = (link + folder[len(end) :] for end in (folder, *parents_of(folder)) for link in links.get(end, ()))
+            paths = list(map(os.fsdecode, (folder, *others)))
+            names = set(map(os.fsdecode, self.before.names_in(folder) + self.after.names_in(folder)))
+            listing = listing_of(paths, names, times_ns, self.scripts, is_top=folder == self.before.directory)
+            if listing and self.counts(folder):
+                listings[folder] = listing
+        return listings
 
     @functools.cached_property
     def writes(self) -> dict[bytes, Write]:

@@ -1,7 +1,7 @@
 """Finds the jobs that have used a version of a file which one shared directory would no longer have held.
 
-A job's output says when it read its inputs and looked in vain (pilot/files/replica/uses.py). The user's changes are
-dated by the directory itself, here. `rivals.py` deals with those of other jobs.
+A job's output says when it used its inputs, listed and looked in vain (pilot/files/replica/uses.py). The user's
+changes are dated by the directory itself, here. `rivals.py` deals with those of other jobs.
 """
 
 import asyncio
@@ -10,13 +10,14 @@ import functools
 import os
 import stat
 from collections import defaultdict, deque
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from pathlib import Path
 
 from towline.client.deliveries import may_be_delivered
 from towline.client.fetching.contents import Contents
 from towline.client.fetching.record import FetchedPaths, Written, is_as, load_record, written_by_runs
 from towline.client.job_uses import JobUses
+from towline.client.listings import shape_of
 from towline.client.rivals import Rivals
 from towline.client.session import Session
 from towline.host.tasks import for_each
@@ -26,7 +27,7 @@ from towline.protocol.jobs import ENDED, JobStatus
 from towline.store.api import StoreError
 from towline.store.looks import SHAPE, shapes_of
 from towline.store.times import mtime_of
-from towline.store.tree import SOUGHT_NAME_BYTES, WAS_PUT, File, History, Symlink, is_within, parents_of
+from towline.store.tree import SOUGHT_NAME_BYTES, WAS_PUT, Directory, File, History, Symlink, is_within, parents_of
 from towline.store.tree_namespace import shown
 
 _MOST_DIRECTORIES = 10_000
@@ -55,6 +56,9 @@ class _UsersFiles:
         self._fetched = FetchedPaths(top)
         self._top, self._record = os.path.realpath(os.fsencode(top)), functools.cache(load_record)
         self._retired = functools.cache(written_by_runs)
+        self._with_folders = functools.cache(
+            lambda top: {each for path in self._retired(top) for each in (path, *parents_of(path))}
+        )
 
     def brought(self, path: bytes, jobs: Collection[str]) -> list[Written]:
         """What a poll or a `run` has written there for one of these jobs. Those retire their records."""
@@ -63,6 +67,10 @@ class _UsersFiles:
 
     def is_from(self, path: bytes, status: os.stat_result, jobs: Collection[str]) -> bool:
         return any(each.mtime_ns == mtime_of(status) for each in self.brought(path, jobs))
+
+    def is_a_jobs(self, path: bytes) -> bool:
+        """Whether a poll or a `run` has brought it, or a file in it."""
+        return any(path in self._with_folders(each) for each in {self._top, path, *parents_of(path)})
 
     def has(self, path: bytes) -> bool:
         """Whether no fetch has made what lies there, or it has been changed since."""
@@ -142,6 +150,11 @@ def _missed_by(uses: JobUses, since_ns: int, late: Callable[[], Collection[str]]
     for path in (uses.before.resolve(os.fsencode(path)) for path in late()) if is_vague else ():
         times_ns = [looks.get(key, 0) for key in (path, *shapes_of(path))]
         looks[path] = max(by_name.get(os.path.basename(path)[:SOUGHT_NAME_BYTES], 0), *times_ns)
+    return _made_before(uses, since_ns, looks)
+
+
+def _made_before(uses: JobUses, since_ns: int, looks: Mapping[bytes, int]) -> list[Path]:
+    """The paths at which the user had made something by the time of the job's look."""
     users, had = _UsersFiles(uses.job.input_path), set(map(str, uses.inputs.had))
     return [
         Path(os.fsdecode(path))
@@ -153,6 +166,25 @@ def _missed_by(uses: JobUses, since_ns: int, late: Callable[[], Collection[str]]
         and not (users.is_from(path, status, had) or _awaits_removal(path, status, uses.inputs.history.get(path)))
         and not may_be_delivered(os.fsdecode(path), uses.job.deliveries)
     ]
+
+
+def _missed_in_listings(uses: JobUses, since_ns: int, repeated_ns: int) -> list[Path]:
+    """A loop may write a new input and submit, again and again. What it made before `repeated_ns` is for later jobs."""
+    users, looks = _UsersFiles(uses.job.input_path), {}
+    for folder, listing in uses.listings.items():
+        had = set(map(os.fsdecode, uses.before.names_in(folder)))
+        shapes = set(map(shape_of, had))
+        with contextlib.suppress(OSError):
+            for name in filter(listing.is_after, set(os.listdir(os.fsdecode(folder))) - had):
+                if uses.counts(path := folder + b"/" + os.fsencode(name)) and (status := _status_of(path)):
+                    may_be_next = shape_of(name) in shapes or (not listing.matches(name) and _picks_one(uses, folder))
+                    if not (may_be_next and status.st_ctime_ns <= repeated_ns) and not users.is_a_jobs(path):
+                        looks[path] = listing.at_ns
+    return _made_before(uses, since_ns, looks)
+
+
+def _picks_one(uses: JobUses, folder: bytes) -> bool:
+    return any(folder + b"/" + name in uses.reads for name in uses.before.names_in(folder))
 
 
 def _awaits_removal(path: bytes, status: os.stat_result, history: History | None) -> bool:
@@ -181,13 +213,13 @@ async def _not_put(session: Session, uses: JobUses, missed: list[Path]) -> list[
     return missed
 
 
-def _touched_before_read(uses: JobUses, since_ns: int) -> list[bytes]:
-    """The inputs that may have been different here by the time that the job read them."""
+def _touched_before(uses: JobUses, since_ns: int, times_ns: Mapping[bytes, int]) -> list[bytes]:
+    """The inputs that may have been different here by the time that the job used them."""
     users, touched = _UsersFiles(uses.job.input_path), []
     above = functools.cache(functools.partial(_last_changed_folder, top=uses.before.directory))
     supplied, had = set(uses.inputs.supplied), set(map(str, uses.inputs.had))
     submitted = {path for at, path in enumerate(uses.before.entries) if at not in supplied}
-    for path, at_ns in uses.reads.items():
+    for path, at_ns in times_ns.items():
         if path not in submitted and path not in uses.inputs.history:  # a filled template
             continue
         if status := _status_of(path):
@@ -205,14 +237,27 @@ def _touched_before_read(uses: JobUses, since_ns: int) -> list[bytes]:
     return touched
 
 
-async def _users_change(session: Session, uses: JobUses, since_ns: int) -> str:
+def _is_still_there(uses: JobUses, path: bytes) -> bool:
+    """Whether a test would find the same kind of thing, or a link lead to the same place."""
+    found, history = uses.before.entries[path], uses.inputs.history.get(path)
+    if not isinstance(found, Symlink):
+        return os.path.isdir(path) if isinstance(found, Directory) else os.path.isfile(path)
+    links = (each for each in (found, history and history.base) if isinstance(each, Symlink))
+    ends = {os.path.realpath(os.path.join(os.path.dirname(path), link.target)) for link in links}
+    return os.path.realpath(path) in ends
+
+
+async def _users_change(session: Session, uses: JobUses, since_ns: int, repeated_ns: int) -> str:
     late = functools.partial(_changed_since, uses.job.input_path, since_ns)
     for missed in await _not_put(session, uses, await asyncio.to_thread(_missed_by, uses, since_ns, late)):
         return f"looked for {shown(bytes(missed))} {_MADE_LATE}"
+    unlisted = await asyncio.to_thread(_missed_in_listings, uses, since_ns, repeated_ns)
+    for missed in await _not_put(session, uses, unlisted):
+        return f"listed {shown(bytes(missed.parent))}, and so looked for {shown(bytes(missed))} {_MADE_LATE}"
     assert uses.job.inputs
     contents = Contents([session.store.reader(uses.job.inputs.sites)])
     users, had = _UsersFiles(uses.job.input_path), set(map(str, uses.inputs.had))
-    for path in await asyncio.to_thread(_touched_before_read, uses, since_ns):
+    for path in await asyncio.to_thread(_touched_before, uses, since_ns, uses.reads):
         read, status = uses.before.entries[path], _status_of(real := os.path.realpath(path))
         # The directory may hold an older version, which jobs that this one has had went on to change.
         versions = [read, *(each.entry for each in users.brought(path, had) if not each.is_merged)]
@@ -223,14 +268,22 @@ async def _users_change(session: Session, uses: JobUses, since_ns: int) -> str:
                 break
         else:
             return f"read {shown(path)} {_CHANGED_LATE}"
+    for path in await asyncio.to_thread(_touched_before, uses, since_ns, uses.found):
+        if not _is_still_there(uses, path):
+            end, status = uses.before.entries.get(uses.before.resolve(path)), _status_of(real := os.path.realpath(path))
+            if not (status and isinstance(end, File) and await contents.holds(real, status, end)):
+                return f"found {shown(path)} {_CHANGED_LATE}"
     return ""
 
 
 async def record(session: Session, rivals: Rivals, job: JobStatus, since: float, exempt: Collection[str]) -> None:
     """For a job of the stand-ins, to which the user is a rival too. `since` is as above, or 0 if it is not known."""
     uses = await JobUses.read(session, job, exempt)
-    since = since or uses.submitted_ns / 1e9
-    finding = await _users_change(session, uses, int(1e9 * since)) if job.state == "completed" else ""
+    await uses.read_scripts(session)
+    since, repeated_at = since or uses.submitted_ns / 1e9, rivals.repeated_at.get(job.id, 0.0)
+    finding = (
+        await _users_change(session, uses, int(1e9 * since), int(1e9 * repeated_at)) if job.state == "completed" else ""
+    )
     await asyncio.to_thread(rivals.add, uses, since, finding)
 
 
@@ -251,6 +304,8 @@ async def races(session: Session, jobs: Sequence[JobStatus]) -> dict[JobId, str]
         with Rivals.open() as rivals:
             for job in chain:
                 with contextlib.suppress(Refusal):  # it has been removed
-                    await asyncio.to_thread(rivals.add, await JobUses.read(session, job, _exempt(job)), 0.0)
+                    uses = await JobUses.read(session, job, _exempt(job))
+                    await uses.read_scripts(session)
+                    await asyncio.to_thread(rivals.add, uses, 0.0)
             findings |= {job.id: await rivals.judge(session, job.id) for job in chain}
     return {id: finding for id, finding in findings.items() if finding}

@@ -1,8 +1,8 @@
 """Judges jobs that would have shared one directory under a queue, and that each had a copy of it here.
 
 Two of them are rivals if neither has had the other's changes. A job does not pass if
-1. it read an input after a rival had changed or removed that,
-2. it looked in vain for a file after a rival had made it, and did not then make an equal one, or
+1. it read an input after a rival had changed or removed that, or found one that a rival had removed or relinked,
+2. it looked in vain for a file after a rival had made it, by name or in a listing, and did not make an equal one, or
 3. it and a rival both replaced a file, and the versions differ or both had read the old one.
 
 If the reader has passed before the writer is recorded, the writer carries the failure. The record is a database, since
@@ -22,16 +22,18 @@ import msgspec
 from towline.client.fetching.contents import Contents
 from towline.client.fetching.record import is_as
 from towline.client.job_uses import JobUses
+from towline.client.listings import Listing
 from towline.client.session import Session
 from towline.protocol.base import JobId
 from towline.store.api import StoreError
 from towline.store.looks import shapes_of
-from towline.store.tree import WAS_PUT, File
+from towline.store.tree import WAS_PUT, File, Symlink, parents_of
 from towline.store.tree_content import StoredContent
 from towline.store.tree_history import look_of
 from towline.store.tree_namespace import Named, shown
 
-# A key is a path, or a shape of store/looks.py. No change before `after_ns` matters to that job.
+_FOUND, _LISTED = b"?", b"*"  # before a path: only what kind of thing is there matters, or which names are new in it
+# A key is a path, one of those, or a shape of store/looks.py. No change before `after_ns` matters to that job.
 _SCHEMA = """
 CREATE TABLE IF NOT EXISTS jobs (job INTEGER PRIMARY KEY, facts BLOB, back_at REAL, has_passed INTEGER);
 CREATE TABLE IF NOT EXISTS uses (job INTEGER, key BLOB, at_ns INTEGER, after_ns INTEGER, found BLOB);
@@ -43,8 +45,11 @@ CREATE INDEX IF NOT EXISTS writes_by_key ON writes (key, at_ns);
 """
 _WRITES_BEFORE_USES = """
 SELECT uses.key, found, writes.job, writes.at_ns, what FROM uses JOIN writes USING (key)
-WHERE uses.job = ? AND writes.at_ns BETWEEN uses.after_ns AND uses.at_ns ORDER BY uses.key, writes.at_ns DESC
+WHERE uses.job = ?1 AND writes.at_ns BETWEEN uses.after_ns AND uses.at_ns
+AND (?2 IS NULL OR writes.job = ?2 OR substr(uses.key, 1, 1) != CAST('*' AS BLOB))
+ORDER BY uses.key, writes.at_ns DESC
 """
+_WRITES_BETWEEN = "SELECT job FROM writes WHERE key = ? AND at_ns BETWEEN ? AND ?"
 _PASSED_READERS = """
 SELECT DISTINCT uses.job FROM writes CROSS JOIN uses USING (key) CROSS JOIN jobs ON jobs.job = uses.job
 WHERE writes.job = ? AND uses.job != writes.job AND uses.at_ns >= writes.at_ns AND has_passed
@@ -86,6 +91,7 @@ class _Change(msgspec.Struct, array_like=True):
 class Rivals:
     def __init__(self, database: sqlite3.Connection) -> None:
         self._database = database
+        self.repeated_at: dict[JobId, float] = {}  # when a script named like that job's was last submitted from there
 
     @classmethod
     @contextlib.contextmanager
@@ -105,19 +111,33 @@ class Rivals:
         """The uses of a job that has not completed do not matter, but its files come back too."""
         job, id, encode = uses.job, int(uses.job.id), msgspec.msgpack.encode
         assert job.inputs and job.snapshot
-        writes, own_shapes = [], set[bytes]()
-        for path, write in uses.writes.items():
+        writes, own_shapes, new_names = [], set[bytes](), set[bytes]()
+        for path, write in sorted(uses.writes.items(), key=lambda each: each[1].at_ns):
             old, new = uses.before.entries.get(path), uses.after.entries.get(path)
             change = encode(_Change(path, old, new, write.is_append, path in uses.reads))
             shapes = shapes_of(path) if old is None else ()
             own_shapes.update(shapes)
             writes.append((id, path, write.at_ns, uses.replaced_ns(path), bool(new) and not write.is_append, change))
             writes += [(id, shape, write.at_ns, 0, False, change) for shape in shapes]
+            if old and (type(old) is not type(new) or isinstance(new, Symlink)):
+                writes.append((id, _FOUND + path, write.at_ns, 0, False, change))
+            for name in (path, *parents_of(path)) if new else ():
+                if name in new_names or name in uses.before.entries or name == uses.before.directory:
+                    break
+                new_names.add(name)
+                made = encode(_Change(name, None, None, False, False))
+                writes.append((id, _LISTED + os.path.dirname(name), write.at_ns, 0, False, made))
         used = [
             (id, key, at_ns, uses.replaced_ns(key), encode(uses.before.entries.get(key)))
             for key, at_ns in (uses.looks | uses.reads).items()
             if job.state == "completed" and at_ns != WAS_PUT and key not in own_shapes
         ]
+        if job.state == "completed":
+            for path, at_ns in uses.found.items():
+                used.append((id, _FOUND + path, at_ns, uses.replaced_ns(path), encode(uses.before.entries[path])))
+            for path, listing in uses.listings.items():
+                names = {*uses.before.names_in(path), *uses.after.names_in(path)}
+                used.append((id, _LISTED + path, listing.at_ns, 0, encode((listing, names))))
         sites, had = list({*job.inputs.sites, *job.snapshot.sites}), set(uses.inputs.had)
         tries = uses.inputs.lineage.tries.values() if uses.inputs.lineage else ()
         had.update(map(int, job.rerun_of), *tries)  # it is meant to do without their changes
@@ -158,7 +178,7 @@ class Rivals:
         for table in ("uses", "writes", "jobs"):
             self._rows(f"DELETE FROM {table} WHERE job IN (SELECT job FROM jobs WHERE {condition})", value)
 
-    def _rows(self, query: str, *values: float) -> list[sqlite3.Row]:
+    def _rows(self, query: str, *values: float | None) -> list[sqlite3.Row]:
         return self._database.execute(query, values).fetchall()
 
     def _job(self, id: int) -> _Job | None:
@@ -185,20 +205,38 @@ class Rivals:
             self._rows("UPDATE jobs SET has_passed = ? WHERE job = ?", has_passed, job.id)
 
     async def _stale_use(self, session: Session, job: _Job, only_of: int | None = None) -> str:
-        for key, rows in itertools.groupby(self._rows(_WRITES_BEFORE_USES, job.id), lambda row: row[0]):
+        for key, rows in itertools.groupby(self._rows(_WRITES_BEFORE_USES, job.id, only_of), lambda row: row[0]):
+            if key.startswith(_LISTED):
+                if finding := self._missed_in_listing(job, list(rows)):
+                    return finding
+                continue
             for _, encoded, writer_id, at_ns, what in rows:
                 change = msgspec.msgpack.decode(what, type=_Change)
-                writer = self._job(writer_id) if writer_id not in job.had and only_of in (None, writer_id) else None
-                if writer and not job.has_had(writer) and not writer.has_had(job):
+                if only_of in (None, writer_id) and (writer := self._rival(job, writer_id)):
                     found: Named | None = msgspec.msgpack.decode(encoded, type=Named | None)
                     # The user's newer file has replaced it, or it came back just as the job was being submitted.
                     may_hold = not change.is_append or writer.back_at < job.submitted_at
                     is_held = found and found.mtime_ns >= at_ns and may_hold
                     versions = _Versions(session, change.path, job, writer)
                     if not is_held and await versions.differ(found, change, self._own(job, key)):
-                        return _describe(found, change, writer.id)
-                if not change.is_append and key == change.path:
+                        return _describe(found, change, writer.id, "found" if key.startswith(_FOUND) else "read")
+                if not change.is_append and key.removeprefix(_FOUND) == change.path:
                     break
+        return ""
+
+    def _rival(self, job: _Job, id: int) -> _Job | None:
+        other = self._job(id) if id not in job.had else None
+        return other if other and not job.has_had(other) and not other.has_had(job) else None
+
+    def _missed_in_listing(self, job: _Job, rows: list[sqlite3.Row]) -> str:
+        listing, names = msgspec.msgpack.decode(rows[0][1], type=tuple[Listing, set[bytes]])
+        for _, _, writer_id, at_ns, what in rows:
+            folder, name = os.path.split(path := msgspec.msgpack.decode(what, type=_Change).path)
+            if name not in names and listing.is_after(os.fsdecode(name), of_a_job=True) and self._rival(job, writer_id):
+                removals = self._database.execute(_WRITES_BETWEEN, (_FOUND + path, at_ns, listing.at_ns)).fetchall()
+                if not removals:
+                    what = f"listed {shown(folder)} and did not find {shown(path)}, though job {writer_id} had made it"
+                    return f"{what} by then. Each job works on a copy of the directory. {_ADVICE}"
         return ""
 
     def _own(self, job: _Job, path: bytes) -> _Change | None:
@@ -264,9 +302,9 @@ def _unless_lost() -> Iterator[None]:
             raise
 
 
-def _describe(found: Named | None, change: _Change, writer: int) -> str:
+def _describe(found: Named | None, change: _Change, writer: int, verb: str) -> str:
     if found:
-        what = f"read {shown(change.path)} as it was before job {writer} {'changed' if change.new else 'removed'} it"
+        what = f"{verb} {shown(change.path)} as it was before job {writer} {'changed' if change.new else 'removed'} it"
     else:
         what = f"looked for {shown(change.path)} and did not find it, though job {writer} had made it by then"
     if change.is_append and not found:

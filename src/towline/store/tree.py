@@ -14,7 +14,7 @@ Rules, checked whenever a tree is stored or loaded:
 import asyncio
 import itertools
 from collections.abc import Callable, Iterable, Iterator
-from typing import Annotated, AnyStr
+from typing import Annotated, AnyStr, Literal
 
 import msgspec
 
@@ -139,6 +139,18 @@ class Lineage(msgspec.Struct, omit_defaults=True):
     put: dict[bytes, tuple[int, int]] = {}  # where a put or a branch has laid something: the job, and the time it got
 
 
+Lister = Literal["shell", "program"]
+
+
+class Sights(msgspec.Struct, omit_defaults=True):
+    """What a batch script's job has learnt of its names, and when it last did, in Unix nanoseconds."""
+
+    found: dict[int, int] = {}  # the inputs that it has tested, opened or followed, by their indexes
+    listed: dict[bytes, dict[Lister, int]] = {}  # by the folder's absolute path
+    touched: dict[bytes, int] = {}  # like `Tree.looks`, where it then made the file with `touch`
+    script: bytes = b""  # the start of its text, which tells what those were for
+
+
 class Tree(msgspec.Struct):
     entries: list[Entry]
     paths: SubmitterPaths | None = None
@@ -165,7 +177,8 @@ class Tree(msgspec.Struct):
     elsewhere: list[Directory | File | Symlink] = []
     # In a job's output only, in Unix nanoseconds:
     looks: dict[bytes, int] = {}  # when it last looked in vain for each path, or WAS_PUT. See `looks.py`
-    reads: dict[int, int] = {}  # when a batch script's job first read each input, by its index in the inputs
+    reads: dict[int, int] = {}  # when a batch script's job last began to read each input, by its index in the inputs
+    sights: Sights | None = None
     # In submitted inputs only: the absolute paths that are as the fetch of a checkpoint left them, each with its job.
     from_checkpoints: dict[bytes, int] = {}
     # Likewise: what an earlier release has fetched, and is gone since. Each has its time and size, or -1 for a link.

@@ -1,10 +1,13 @@
 """Judges a job of the stand-ins against the user's changes, and those of all others in the ledger."""
 
 import contextlib
+import functools
 import math
+import os
 from collections.abc import Callable, Sequence
 
 from towline.client.client import Client
+from towline.client.listings import shape_of
 from towline.client.rivals import Rivals
 from towline.client.workflows.ledger import Entry, Ledger
 from towline.protocol.base import JobId, Refusal
@@ -12,6 +15,10 @@ from towline.protocol.jobs import ENDED, JobStatus
 from towline.protocol.steps import numbers_in
 
 Statuses = Callable[[Sequence[Entry]], dict[JobId, JobStatus]]
+
+
+def _loop_of(entry: Entry) -> tuple[str, str]:
+    return entry.directory, shape_of(os.path.basename(entry.row["Command"]))
 
 
 class Judge:
@@ -49,9 +56,16 @@ class Judge:
                     self._record(rivals, entry, job)
         self._has_others = True
 
+    @functools.cached_property
+    def _last_submissions(self) -> dict[tuple[str, str], float]:
+        oldest_at = min((entry.submitted_at for entry in self._ledger.entries()), default=math.inf)
+        entries = sorted(self._ledger.entries(oldest_at), key=lambda entry: entry.copied_at)
+        return {_loop_of(entry): entry.copied_at for entry in entries}
+
     def _record(self, rivals: Rivals, entry: Entry, job: JobStatus) -> None:
         if not rivals.has(job.id, job.submitted_at, job.ended_at):
             exempt = [entry.row[name] for name in ("Command", "StdOut", "StdErr")]
+            rivals.repeated_at[job.id] = self._last_submissions.get(_loop_of(entry), 0.0)
             self._client.record_uses(rivals, job, entry.copied_at, exempt)
         if entry.fetched:
             rivals.note_fetched(job.id, numbers_in(entry.fetched))

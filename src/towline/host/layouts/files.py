@@ -46,6 +46,8 @@ NOT_FOUND = 8
 AFRESH = 65536
 SOUGHT = 9
 FIRST_READ = 10
+FOUND = 11
+LISTED = 12
 TIMED = 256
 UNCHANGED = -9223372036854775808
 UNLINKED_ID = 3
@@ -231,7 +233,8 @@ class FileTable(ctypes.Structure):
         ("mapped_marks", ctypes.c_uint8 * 3145728),
         ("layings", ctypes.c_int64),
         ("deferred_names", ctypes.c_uint32 * 2097152),
-        ("_padding_225198664", ctypes.c_uint8 * 3512),
+        ("has_rivals", ctypes.c_uint64),
+        ("_padding_225198672", ctypes.c_uint8 * 3504),
     ]
 
 

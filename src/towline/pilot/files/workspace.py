@@ -77,6 +77,7 @@ from towline.pilot.files.tracing.unobserved import is_code
 from towline.protocol.base import Digest
 from towline.protocol.gang import FilesStamp
 from towline.protocol.levels import Since
+from towline.protocol.software import SCRIPT_FILE
 from towline.store.paged.names import is_input
 from towline.store.tree import Entry
 
@@ -174,8 +175,11 @@ class Workspace:
             self._cuts.listing.add(page)
         replica.uses.directory = files.tree.paths.directory if files.tree.paths else b""
         replica.uses.keeps_reads = spec.queue is not None  # no other job has rivals
+        replica.file_table.header.has_rivals = replica.uses.keeps_reads
+        replica.uses.script = context.run_dir / SCRIPT_FILE if spec.queue else None
         if saved and context.node == 0:
             replica.uses.looks, replica.uses.reads = dict(files.tree.looks), dict(files.tree.reads)
+            replica.uses.sights = files.tree.sights or replica.uses.sights
             replica.model.counted = CountedWrites(facts.counted)
             replica.cleared.paths.update(files.tree.cleared)
             self._cuts.sought.earlier |= files.tree.sought

@@ -25,6 +25,7 @@ from towline.store.tree import (
     File,
     HardLink,
     Nameless,
+    Sights,
     SubmitterPaths,
     Symlink,
     Tree,
@@ -53,8 +54,9 @@ class PagedTree(Versioned):
     sought: dict[bytes, int] = {}  # as in `Tree`
     unkept: list[int] = []  # as in `Tree`, but ids
     for_restore: bytes = b""  # see `Facts` in pilot/files/cuts/parts.py
-    looks: dict[bytes, int] = {}  # these two are as in `Tree`
+    looks: dict[bytes, int] = {}  # these three are as in `Tree`
     reads: dict[int, int] = {}
+    sights: Sights | None = None
 
 
 def decode_paged_tree(payload: bytes) -> PagedTree:
@@ -145,7 +147,7 @@ def flatten(paged: PagedTree, listing: Iterable[tuple[Record, Entry]]) -> Tree:
     """The working directory and its links' targets, without datasets. It takes the listing's entries over."""
     paths, shown_work = paged.paths, names.SHOWN_ROOT + b"/" + names.WORK_TOP
     tree = Tree([], paths, sought=paged.sought, unkept=sorted(map(input_index, paged.unkept)))
-    tree.looks, tree.reads = paged.looks, paged.reads
+    tree.looks, tree.reads, tree.sights = paged.looks, paged.reads, paged.sights
     is_cleared = names.covered_by(set(paged.cleared))
     first_indexes: dict[int, int] = {}  # of the symbolic links, by id
     for record, entry in listing:

@@ -96,6 +96,7 @@ class FrozenFiles:
         self._view, self._log, self._first_trusted = model.view(), model.log, cuts.first_trusted
         self._tree = PagedTree(TREE_VERSION, cleared=list(self._replica.cleared.paths))
         self._tree.looks, self._tree.reads = dict(self._replica.uses.looks), dict(self._replica.uses.reads)
+        self._tree.sights = self._replica.uses.sights_so_far()
         self._leads, self._is_final = cuts.context.node == 0, cuts.final
         if self._leads:
             self._tree.paths, self._tree.unkept = self._replica.mounts.paths, sorted(model.unkept)

@@ -11,7 +11,7 @@ from towline.pilot.files.cuts.last_set import Earlier, copies_of
 from towline.pilot.files.cuts.pages import Page
 from towline.pilot.files.replica.counted_writes import SavedWrites
 from towline.pilot.files.replica.sought import newest_looks
-from towline.pilot.files.replica.uses import first_reads
+from towline.pilot.files.replica.uses import joined_sights, last_times
 from towline.protocol.base import Digest, Versioned
 from towline.protocol.versions import decode_versioned
 from towline.store.api import Reader, Writer, invalid
@@ -88,7 +88,8 @@ def join(payloads: Sequence[bytes]) -> PagedTree:
     tree.cleared = sorted({path for part in parts for path in part.tree.cleared})
     tree.sought = newest_looks(part.tree.sought for part in parts)
     tree.looks = joined_looks(part.tree.looks for part in parts)
-    tree.reads = first_reads(part.tree.reads for part in parts)
+    tree.reads = last_times(part.tree.reads for part in parts)
+    tree.sights = joined_sights(part.tree.sights for part in parts)
     facts.outside_ids = {path: file_id for part in parts for path, file_id in part.facts.outside_ids.items()}
     facts.raw_calls = list({each: None for part in parts for each in part.facts.raw_calls})
     facts.abandoned_names = sorted({path for part in parts for path in part.facts.abandoned_names})

@@ -1,30 +1,62 @@
-"""When this node's processes first read each input, and last looked in vain for each path.
+"""When this node's processes last read or found each input, listed each folder, and looked in vain for each path.
 
 The job works on a copy of its inputs. From these times a client tells whether one shared directory would have shown it
 something else (client/late_inputs.py). native/files/uses.c logs them.
 """
 
+import contextlib
 import os
+import re
 import stat
 import time
 from collections import deque
 from collections.abc import Iterable, Mapping, Sequence
+from typing import TypeVar
 
-from towline.host.layouts.files import APPENDED, CREATED, FIRST_READ, RESIZED, SOUGHT, TIMED, TOUCHED, UNCHANGED, WROTE
+from towline.host.layouts.files import (
+    APPENDED,
+    CREATED,
+    FIRST_READ,
+    FOUND,
+    LISTED,
+    RESIZED,
+    SOUGHT,
+    TIMED,
+    TOUCHED,
+    UNCHANGED,
+    WROTE,
+)
 from towline.pilot.files.replica.file_table import Record
 from towline.pilot.files.replica.model import Model, is_changed_input
-from towline.store.looks import add_look
+from towline.pilot.run_directory import RunPath
+from towline.store.looks import MOST_PATHS, add_look, joined_looks
 from towline.store.paged.names import OUTPUT_TOPS, input_index, is_input, path_in_tree
-from towline.store.tree import WAS_PUT
+from towline.store.tree import WAS_PUT, Lister, Sights
 
 _MOST_RECENT_LOOKS = 64  # that a `touch` can answer
+_MOST_SCRIPT_BYTES = 1 << 16
+_SHELL = re.compile(rb"(ba|da|k|z|t?c)?sh")
+_TIDYING = (b"rm", b"du", b"chmod", b"chgrp", b"chown", b"make")  # `make` also looks for the names that it needs
+_SHOWING = (b"ls", b"tree")
+
+_Key = TypeVar("_Key")
 
 
-def first_reads(parts: Iterable[Mapping[int, int]]) -> dict[int, int]:
-    reads: dict[int, int] = {}
+def last_times(parts: Iterable[Mapping[_Key, int]]) -> dict[_Key, int]:
+    times_ns: dict[_Key, int] = {}
     for part in parts:
-        reads |= {index: min(time_ns, reads.get(index, time_ns)) for index, time_ns in part.items()}
-    return reads
+        times_ns |= {key: max(time_ns, times_ns.get(key, 0)) for key, time_ns in part.items()}
+    return times_ns
+
+
+def joined_sights(of_nodes: Iterable[Sights | None]) -> Sights | None:
+    if not (parts := list(filter(None, of_nodes))):
+        return None
+    sights = Sights(last_times(part.found for part in parts), touched=joined_looks(part.touched for part in parts))
+    for part in parts:
+        sights.script = sights.script or part.script
+        sights.listed |= {path: last_times([each, sights.listed.get(path, {})]) for path, each in part.listed.items()}
+    return sights
 
 
 class Uses:
@@ -34,20 +66,33 @@ class Uses:
         self.keeps_reads = False
         self.looks: dict[bytes, int] = {}  # these two are as in `Tree`
         self.reads: dict[int, int] = {}
+        self.sights = Sights()
+        self.script: RunPath | None = None  # it exists once the script has started on this node
         self._recent = deque[bytes](maxlen=_MOST_RECENT_LOOKS)  # keys of `looks`
+
+    def sights_so_far(self) -> Sights | None:
+        if self.script and not self.sights.script:
+            with contextlib.suppress(OSError), open(self.script.open(os.O_RDONLY), "rb") as file:
+                self.sights.script = file.read(_MOST_SCRIPT_BYTES)
+        return joined_sights([self.sights]) if self.keeps_reads else None
 
     def note_reads(self, records: Sequence[Record]) -> None:
         """Call it before the model has these records' changes."""
         overwritten = set()
         for kind, file_id, start, _, time_ns, _, _, _ in records if self.keeps_reads else ():
-            if kind == FIRST_READ | TIMED and file_id not in overwritten:
+            if kind == FOUND | TIMED and is_input(file_id):
+                self.sights.found[input_index(file_id)] = time_ns
+            elif kind == FIRST_READ | TIMED and file_id not in overwritten:
                 self.note_read(file_id, time_ns)
             elif start == 0 and kind & ~TIMED in (WROTE, RESIZED):
                 overwritten.add(file_id)
 
     def note_read(self, file_id: int, time_ns: int = 0) -> None:
-        """It does not count if the job has overwritten the file, and so reads its own version."""
-        if not (self.keeps_reads and is_input(file_id)) or input_index(file_id) in self.reads:
+        """It does not count if the job has overwritten the file, and so reads its own version.
+
+        With no time it counts only as a first read, since it may be that of a restore, or go on with an earlier one.
+        """
+        if not (self.keeps_reads and is_input(file_id)) or (not time_ns and input_index(file_id) in self.reads):
             return
         if (inode := self._model.peek(file_id)) and not (inode.is_rewritten and is_changed_input(inode)):
             self.reads[input_index(file_id)] = time_ns or time.time_ns()
@@ -58,6 +103,14 @@ class Uses:
         for (start, path), time_ns in last.items():
             if start in self._model.inodes:
                 self._note_look(self._model.path(start, path), time_ns)
+        for kind, folder, prints_to_log, _, time_ns, _, _, program in records if self.keeps_reads else ():
+            if kind == LISTED | TIMED and not (program in _TIDYING or (prints_to_log and program in _SHOWING)):
+                self._note_listing(folder, "shell" if _SHELL.fullmatch(program) else "program", time_ns)
+
+    def _note_listing(self, folder: int, lister: Lister, time_ns: int) -> None:
+        key, listed = folder in self._model.inodes and self._key_of(self._model.path(folder, b".")), self.sights.listed
+        if key and (is_input(folder) or len(listed) < MOST_PATHS or os.path.dirname(key) in listed):
+            listed.setdefault(os.path.dirname(key), {})[lister] = time_ns
 
     def touched_while_empty(self, records: Sequence[Record]) -> set[int]:
         """Call it before the model has these records' changes."""
@@ -72,13 +125,13 @@ class Uses:
         return touched
 
     def forget_looks_for(self, touched: Iterable[int]) -> None:
-        """`[ -f log ] || touch log` leaves a shared file as it is, so it does not matter what the test has found."""
+        """`[ -f log ] || touch log` leaves a shared file as it is. So such looks are kept apart from the others."""
         for inode in filter(None, map(self._model.peek, touched)):
             if stat.S_ISREG(inode.mode) and inode.links and not inode.is_rewritten:
                 for key in (key for key in self._recent if key.endswith(inode.links[0][1])):
                     is_its = os.path.normpath(key) == self._key_of(self._model.path(inode.id))
-                    if is_its and self.looks.get(key) != WAS_PUT:
-                        self.looks.pop(key, None)
+                    if is_its and self.looks.get(key, WAS_PUT) != WAS_PUT:
+                        add_look(self.sights.touched, key, self.looks.pop(key))
 
     def note_put(self, path_in_job: bytes) -> None:
         """The job may well remove that file, and look for it again."""

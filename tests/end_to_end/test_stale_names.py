@@ -1,0 +1,85 @@
+"""Listings, tests, links and later reads count as uses, where the job was after what has changed."""
+
+import sys
+
+import pytest
+
+from tests.end_to_end.test_directives import me  # noqa: F401
+from tests.end_to_end.test_rivals import GATE, jobs  # noqa: F401
+from tests.end_to_end.test_stand_ins import sh  # noqa: F401
+from tests.support.command import shared_home  # noqa: F401
+
+# ruff: noqa: F811
+
+FILES = (
+    "mkdir in; echo 1 >in/a; echo 1 >in/z; echo 1 >case.1; touch GO_ON; echo 0 >era.0; echo 1 >era.1;"
+    " ln -s era.0 forcing; ln -s forcing chained; ln -s m1 current"
+)
+
+
+@pytest.mark.parametrize(
+    ("use", "change", "named", "by_job"),
+    [
+        ("touch in/own; cat in/*", "echo 2 >in/b", "/in/b", False),
+        ("cat in/*", "echo 2 >in/b", "/in/b", True),
+        ("echo m*/done", "mkdir m3; touch m3/done", "/m3", True),
+        ("ls in | wc -l", "echo 2 >in/b", "/in/b", False),
+        ("ls in | wc -l", "rm in/z", "/in/z", True),
+        ("find m2 -type f >list", "touch m2/new.nc", "/m2/new.nc", False),
+        ("test -e GO_ON", "rm GO_ON", "/GO_ON", False),
+        ("test -r GO_ON", "rm GO_ON", "/GO_ON", True),
+        ("test -s GO_ON", "echo now >GO_ON", "/GO_ON", False),
+        ("cat $PWD/chained", "ln -sfn era.1 forcing", "/forcing", False),
+        ("cd current", "ln -sfn m2 current", "/current", True),
+    ],
+)
+def test_a_name_changes_before_its_use(jobs, use, change, named, by_job):
+    jobs.sh(FILES)
+    reader = jobs.submit(f"{GATE}; {use}")
+    jobs.await_end(jobs.submit(change)) if by_job else jobs.sh(change)
+    state, said = jobs.outcome(jobs.let_end(reader))
+    assert state == "FAILED" and named in said, said
+
+
+def test_names_that_a_job_was_not_after_fail_nothing(jobs):
+    jobs.sh(f"{FILES}; touch old.log m1/helper.py m1/table.1 core; echo import helper >m1/run.py")
+    uses = "ls -lR . in; ls -l in/*; ls | wc; du -s m2; rm -f *.tmp core; cat case.1* forcing; test -e GO_ON"
+    reader = jobs.submit(f"{GATE}; {uses}; {sys.executable} -S m1/run.py")
+    assert jobs.outcome(jobs.submit("echo 3 | tee in/c case.3 m2/result"))[0] == "COMPLETED"
+    jobs.sh("touch notes.txt obs~ next.sh new.log in/b m1/other.py m1/table.2 m2/plot.png; rm old.log core")
+    jobs.sh("echo still >GO_ON; ln -sfn ./era.0 forcing")
+    assert jobs.outcome(jobs.let_end(reader)) == ("COMPLETED", "")
+
+
+def test_a_loop_writes_a_new_input_and_submits(jobs):
+    script = f"{GATE}; ls | sort; cp case.* $TMPDIR; cat $TMPDIR/case.$N"
+    ids = jobs.sh(f"for N in 1 2; do echo $N >case.$N; N=$N sbatch --parsable --wrap '{script}'; done").split()
+    assert [jobs.outcome(jobs.let_end(job)) for job in reversed(ids)] == [("COMPLETED", "")] * 2
+
+
+@pytest.mark.parametrize(
+    ("first", "change", "second", "state"),
+    [
+        ("cat obs", "echo new >obs", "cat obs", "FAILED"),
+        ("./tool", "cp /bin/false tool", "./tool", "FAILED"),
+        ("exec 3<obs; head -c 1 <&3", "echo new >new; mv new obs", "cat <&3", "COMPLETED"),
+    ],
+)
+def test_a_later_read_counts_if_the_file_was_opened_anew(jobs, first, change, second, state):
+    reader = jobs.submit(f"{first}; touch used; {GATE}; {second}")
+    jobs.await_file(reader, "used"), jobs.sh(change)
+    assert jobs.outcome(jobs.let_end(reader))[0] == state
+
+
+@pytest.mark.parametrize(
+    "start",
+    [
+        "if [ ! -f $1 ]; then\n touch $1\n echo head >>$1\nfi",
+        "touch $1; [ -s $1 ] || echo head >>$1",
+    ],
+)
+def test_a_head_that_follows_a_touch_does_not_come_twice_in_silence(jobs, start):
+    (jobs.towline.cwd / "start").write_text(start)
+    ids = [jobs.submit(f"{gate}; sh start table; echo $SLURM_JOB_ID >>table") for gate in (GATE, ":")]
+    assert jobs.outcome(ids[1]) == ("COMPLETED", "")
+    assert "/table and did not find it" in jobs.outcome(jobs.let_end(ids[0]))[1]
