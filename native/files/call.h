@@ -192,6 +192,8 @@ __attribute__((noinline)) void note_use(const struct call *call, long result);
 __attribute__((noinline)) void note_link_followed(int at, const char *path);
 /* disarmed.c. The call is in its *at form. */
 int is_an_action(const struct call *call);
+/* fortran.c. Set while the thread is in an `open` statement that is to go to the end of its file. */
+extern __thread __attribute__((tls_model("initial-exec"))) int opens_to_append;
 /* guard.c */
 int raise_guard(void);
 /* locks.c */

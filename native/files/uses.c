@@ -91,7 +91,9 @@ static long on_found(struct call *call) {
     struct stat status;
     if (SYS(newfstatat, call->arg[0], call->arg[1], &status, call->arg[2])) return 0;
     struct entry *entry = file_table_find(file_table, status.st_dev, status.st_ino);
-    if (!entry || entry->flags & OUTSIDE || entry->id >= MOST_INPUTS) return 0;
+    if (!entry || entry->flags & OUTSIDE) return 0;
+    long verdict = call->arg[3] == OPENED && opens_to_append ? log_unless_recent(call, entry, TO_APPEND, 0, "") : 0;
+    if (verdict || entry->id >= MOST_INPUTS) return verdict;
     if (call->arg[3] == EXECUTED) return log_use(call, entry, FIRST_READ, 0, "");
     if (call->arg[3] == OPENED && !S_ISREG(status.st_mode)) return 0;
     if (call->arg[3] == OPENED) attributes_beside(file_table, entry)->is_read_logged = 0;

@@ -1,5 +1,7 @@
 """What the user and the polls do beside a chain fails a job only if that has really used a stale version."""
 
+import sys
+
 import pytest
 
 from tests.end_to_end.test_directives import me  # noqa: F401
@@ -62,3 +64,24 @@ def test_a_polled_file_that_the_next_leg_has_removed_is_not_missed(jobs):
     third = after(jobs, second, f"{GATE}; test -e flag")
     jobs.await_end(second), jobs.outcome(first)
     assert jobs.outcome(jobs.let_end(third)) == ("COMPLETED", "")
+
+
+@pytest.mark.parametrize(
+    ("how", "is_module", "rows"),
+    [
+        ("position='append'", False, "old 1 2 1 2"),
+        ("access='APPEND'", True, "old 1 2 1 2"),
+        ("position='asis'", False, ""),
+    ],
+)
+def test_fortran_appends_to_an_old_table_and_a_new_one(jobs, how, is_module, rows):
+    adds = "".join(f"open(9, file='{name}', {how}); write(9, '(a)') row; close(9)\n" for name in ("obs", "new"))
+    source = f"subroutine add\ncharacter row\ncall getenv('ROW', row)\n{adds}end\ncall add\nend\n"
+    (jobs.towline.cwd / "add.f90").write_text(source)
+    jobs.sh(f"gfortran {'-shared -fPIC' * is_module} add.f90 -o add")
+    (jobs.towline.cwd / "add.py").write_text("import ctypes; ctypes.CDLL('./add').add_()")
+    call = f"{sys.executable} -S add.py" if is_module else "./add"
+    first, second = jobs.submit(f"ROW=1 {call}"), jobs.submit(f"{GATE}; ROW=2 {call}")
+    assert jobs.outcome(first) == ("COMPLETED", "")
+    assert jobs.outcome(jobs.let_end(second))[0] == ("COMPLETED" if rows else "FAILED")
+    assert not rows or jobs.sh("cat obs new").split() == rows.split()

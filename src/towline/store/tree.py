@@ -149,6 +149,7 @@ class Sights(msgspec.Struct, omit_defaults=True):
     listed: dict[bytes, dict[Lister, int]] = {}  # by the folder's absolute path
     touched: dict[bytes, int] = {}  # like `Tree.looks`, where it then made the file with `touch`
     script: bytes = b""  # the start of its text, which tells what those were for
+    appending: set[int] = set()  # the ids of the files that Fortran has opened at their ends
 
 
 class Tree(msgspec.Struct):

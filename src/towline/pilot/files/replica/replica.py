@@ -145,9 +145,11 @@ class Replica:
                 self._change_names(change, show=show)
                 self.outbox.append(change)
             elif change.id in self.model.inodes:
-                self._adopt(change)
                 if isinstance(change, Wrote):
                     written[change.id] = change.appended
+                    if change.id in self.uses.sights.appending:
+                        change.appended |= change.start == self.model.inodes[change.id].size
+                self._adopt(change)
         for file_id, appended in written.items():
             self.on_written(file_id, appended)
 

@@ -22,6 +22,7 @@ from towline.host.layouts.files import (
     RESIZED,
     SOUGHT,
     TIMED,
+    TO_APPEND,
     TOUCHED,
     UNCHANGED,
     WROTE,
@@ -55,6 +56,7 @@ def joined_sights(of_nodes: Iterable[Sights | None]) -> Sights | None:
     sights = Sights(last_times(part.found for part in parts), touched=joined_looks(part.touched for part in parts))
     for part in parts:
         sights.script = sights.script or part.script
+        sights.appending |= part.appending
         sights.listed |= {path: last_times([each, sights.listed.get(path, {})]) for path, each in part.listed.items()}
     return sights
 
@@ -82,6 +84,8 @@ class Uses:
         for kind, file_id, start, _, time_ns, _, _, _ in records if self.keeps_reads else ():
             if kind == FOUND | TIMED and is_input(file_id):
                 self.sights.found[input_index(file_id)] = time_ns
+            elif kind == TO_APPEND | TIMED:
+                self.sights.appending.add(file_id)
             elif kind == FIRST_READ | TIMED and file_id not in overwritten:
                 self.note_read(file_id, time_ns)
             elif start == 0 and kind & ~TIMED in (WROTE, RESIZED):

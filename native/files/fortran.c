@@ -1,0 +1,55 @@
+/* gfortran opens a file with `position='append'` by the same calls as one that it writes from its start. So the `open`
+ * statement itself is looked at. */
+#include "call.h"
+#include <dlfcn.h>
+#include <link.h>
+#include <strings.h>
+
+/* The start of `st_parameter_open`, in the version GFORTRAN_8. */
+enum { HAS_ACCESS = 1 << 10, HAS_POSITION = 1 << 13 };
+struct open_statement {
+    int32_t flags, unit;
+    uint64_t up_to_status[10];
+    size_t access_bytes;
+    const char *access;
+    uint64_t form_and_blank[4];
+    const char *position;
+    size_t position_bytes;
+};
+
+__thread __attribute__((tls_model("initial-exec"))) int opens_to_append;
+
+static int says_append(const char *text, size_t bytes) { return bytes >= 6 && !strncasecmp(text, "append", 6); }
+
+static void *known_open_in(void *scope) { return dlvsym(scope, "_gfortran_st_open", "GFORTRAN_8"); }
+
+static void *open_in(void *scope) { return known_open_in(scope) ?: dlsym(scope, "_gfortran_st_open"); }
+
+static int name_runtime(struct dl_phdr_info *object, size_t bytes, void *name) {
+    *(const char **)name = object->dlpi_name;
+    return !strncmp(basename(object->dlpi_name), "libgfortran", 11);
+}
+
+/* Where the caller would have found the function. A module of Python's has a runtime that only it sees. */
+static void *scope_of(void *caller) {
+    if (open_in(RTLD_NEXT)) return RTLD_NEXT;
+    Dl_info object;
+    void *scope = dladdr(caller, &object) ? dlopen(object.dli_fname, RTLD_LAZY | RTLD_NOLOAD) : 0;
+    if (scope && open_in(scope)) return scope;
+    if (scope) dlclose(scope);
+    const char *name;
+    scope = dl_iterate_phdr(name_runtime, &name) ? dlopen(name, RTLD_LAZY | RTLD_NOLOAD) : 0;
+    if (!scope || !open_in(scope)) give_up("gfortran's runtime cannot be found");
+    return scope;
+}
+
+EXPORT void _gfortran_st_open(struct open_statement *given) {
+    void *scope = scope_of(__builtin_return_address(0));
+    void (*open_unit)(struct open_statement *) = open_in(scope);
+    if (known_open_in(scope))
+        opens_to_append = (given->flags & HAS_ACCESS && says_append(given->access, given->access_bytes)) ||
+                          (given->flags & HAS_POSITION && says_append(given->position, given->position_bytes));
+    open_unit(given);
+    opens_to_append = 0;
+    if (scope != RTLD_NEXT) dlclose(scope);
+}
