@@ -2,7 +2,20 @@
 
 **The problem.** [A job completed on a stale glob](bugs/listing-misses-your-change.md). But nearly every job lists its directory, and users add files there all day. `cat obs/*` and `rm -f obs/*.tmp` list a folder with the same calls.
 
-**The choice.** The job records facts: the folder, the time, and whether a shell or another program listed it. Python's imports, tools that tidy up, and an `ls` that prints to the job's output are left out there. The client then takes the patterns from the job's script, and from the scripts among its inputs that it has read. Where no pattern accounts for a listing, names like those in the folder count. `client/listings.py` has the rules.
+**The choice.** The job records facts: the folder, the time, and whether a shell or another program listed it. Python's imports, tools that tidy up, and an `ls` that prints to the job's output are left out there. The client then takes the patterns from the job's script, and from the scripts among its inputs that it has read. Where no pattern accounts for a listing, the user's names count if they are like those in the folder. Other jobs' names count only by a pattern that the job's own uses bear out. `client/listings.py` has the rules.
+
+**A first attempt was undone.** It judged other jobs' names as it did the user's. Five of the ten tests in `tests/end_to_end/test_job_graphs.py` failed, two of them graphs with no race, since each job runs `find d` while others fill `d`. A model that tried to break it found more sound jobs that read `FAILED`, and reading it again showed the last four:
+
+| Sound job | What passes it now |
+|---|---|
+| Members search for their own files, with `glob.glob`, `find -name` or `ls` into a log | Alike names count only for the user. A pattern that matches a file which the job wrote is taken to be after its own, unless the script computes with the count. |
+| A pattern is used after `cd` to a scratch folder | A pattern with no folder belongs to the last `cd` before it. For other jobs, the job must also have used all that it matches. |
+| A Python script is edited while it runs, and then prints a warning | A process's later openings of a `.py` file do not count. |
+| A job holds an input open while its user replaces it, and is then held and released | Each node knows what was read before the restore, and counts a later read only after an opening. |
+| A member picks `restart.$MEMBER.*` among those of all members | A variable stands only for its values in names that the job used or wrote. |
+| `cp *.nml` at the start and `gzip *.nc` at the end, with a new namelist in between | A pattern is dated by the uses of its names, if those are earlier than the folder's last listing. |
+| `(a + b)*t` in a Python script passed for a pattern that matches `notes.txt` | A word that looks like a product is none. |
+| `ls -l old.log`, after the user has removed that | What `ls` prints to the job's output is no test. |
 
 These options were weighed by reading, and not built.
 
@@ -14,4 +27,4 @@ These options were weighed by reading, and not built.
 | Take the pattern from the process | bash, dash and Python each match names with their own code. |
 | Count any change of a file that was only tested | `[ -f log ]` would fail each job of an array that appends to that log. |
 
-**What it costs.** The rules are a guess at intent, and so err both ways. A job that copies `*.nml` and uses one of them fails if the user has added another by then, unless that was for the next submission of the same script. A job that counts all names in its own directory passes if the new one is unlike the others.
+**What it costs.** The rules are a guess at intent, and so err both ways. A job that copies `*.nml` and uses one of them fails if the user has added another by then, unless that was for the next submission of the same script. [A job that lists without a pattern misses another job's file](bugs/listing-misses-other-jobs-file.md) in silence.

@@ -6,6 +6,7 @@
 #include <signal.h>
 
 enum { RECENT_LOOKS = 256, PERIOD_BITS = 24 }; /* a process logs one path at most once in 17 ms */
+enum { MOST_SOURCES = 1021 };
 
 /* Needs no lease, since nothing changes. Signals wait, as a handler that used a file would need the log's lock. */
 static long log_use(struct call *call, struct entry *entry, int kind, int detail, const char *path) {
@@ -28,7 +29,7 @@ long note_first_read(struct call *call, struct entry *entry) {
 
 static long log_unless_recent(struct call *call, struct entry *entry, int kind, int detail, const char *path) {
     static _Atomic uint64_t recent[RECENT_LOOKS];
-    uint64_t hash = hash_bytes(hash_name(entry->id, "") + kind, path, strlen(path));
+    uint64_t hash = hash_bytes(hash_name(entry->id, "") + kind + (detail << 8), path, strlen(path));
     uint64_t look = hash + (time_of_change() >> PERIOD_BITS);
     if (recent[hash % RECENT_LOOKS] == look) return 0;
     long verdict = log_use(call, entry, kind, detail, path);
@@ -54,50 +55,67 @@ void note_sought(int at, const char *path) {
     if (*path != '/') run(&(struct call){.arg = {at, (long)path}}, on_sought);
 }
 
-static long log_found(struct call *call, struct entry *entry) {
-    return entry->id < MOST_INPUTS ? log_unless_recent(call, entry, FOUND, 0, "") : 0;
-}
-
 /* One more than the descriptors' generation at the thread's last listing, which lasts until it closes one. */
 static __thread __attribute__((tls_model("initial-exec"))) uint64_t listing_generation;
 
-static int prints_to_log(void) {
+static int where_it_prints(void) {
     struct stat output;
-    if (SYS(fstat, STDOUT_FILENO, &output) || S_ISCHR(output.st_mode)) return 1;
+    if (SYS(fstat, STDOUT_FILENO, &output) || S_ISCHR(output.st_mode)) return PRINTS_TO_DEVICE;
     struct entry *entry = entry_of(&output);
     const char *logs = getenv(LOGS_VARIABLE);
     if (!entry || !logs) return 0;
     char name[LOG_NAME_BYTES] = ".";
     strcpy(put_number(name + 1, entry->id, 10), "/");
-    return strstr(logs, name) != 0;
+    return strstr(logs, name) ? PRINTS_TO_LOG : 0;
+}
+
+static const char *program_name(void) { return basename(shim_executable()); }
+
+/* Python goes back to a module's source only to quote it, as in a warning. These are the ids of those it has opened. */
+static _Atomic uint32_t sources[MOST_SOURCES];
+
+static int is_known_source(const struct entry *entry) { return sources[entry->id % MOST_SOURCES] == entry->id; }
+
+static int is_python_source(const char *path) {
+    const char *ending = path ? strrchr(path, '.') : 0;
+    return ending && !strcmp(ending, ".py") && !strncmp(program_name(), "python", 6);
+}
+
+static long log_tested(struct call *call, struct entry *entry) {
+    if (entry->id >= MOST_INPUTS || is_known_source(entry)) return 0;
+    return log_unless_recent(call, entry, FOUND, strcmp(program_name(), "ls") ? 0 : where_it_prints(), program_name());
 }
 
 long note_listing(struct call *call, struct entry *directory, int64_t position) {
     listing_generation = descriptor_generation() + 1;
     if (position || shim_lists_for_import()) return 0;
-    return log_unless_recent(call, directory, LISTED, prints_to_log(), basename(shim_executable()));
+    return log_unless_recent(call, directory, LISTED, where_it_prints(), program_name());
 }
 
 /* `ls -l` looks at each name while it lists, and `find` by the folder's descriptor. That is part of the listing. */
 long note_status_seen(struct call *call, struct entry *entry) {
     const char *path = (char *)call->arg[1];
     int at = call->arg[0], is_by_name = path && *path && (at == AT_FDCWD || at == ROOT_FD || *path == '/');
-    return is_by_name && listing_generation != descriptor_generation() + 1 ? log_found(call, entry) : 0;
+    return is_by_name && listing_generation != descriptor_generation() + 1 ? log_tested(call, entry) : 0;
 }
 
-enum finding { TESTED, OPENED, EXECUTED };
+enum finding { TESTED, OPENED, OPENED_SOURCE, EXECUTED };
 
 static long on_found(struct call *call) {
     struct stat status;
     if (SYS(newfstatat, call->arg[0], call->arg[1], &status, call->arg[2])) return 0;
     struct entry *entry = file_table_find(file_table, status.st_dev, status.st_ino);
     if (!entry || entry->flags & OUTSIDE) return 0;
-    long verdict = call->arg[3] == OPENED && opens_to_append ? log_unless_recent(call, entry, TO_APPEND, 0, "") : 0;
+    enum finding how = call->arg[3];
+    long verdict = how == OPENED && opens_to_append ? log_unless_recent(call, entry, TO_APPEND, 0, "") : 0;
     if (verdict || entry->id >= MOST_INPUTS) return verdict;
-    if (call->arg[3] == EXECUTED) return log_use(call, entry, FIRST_READ, 0, "");
-    if (call->arg[3] == OPENED && !S_ISREG(status.st_mode)) return 0;
-    if (call->arg[3] == OPENED) attributes_beside(file_table, entry)->is_read_logged = 0;
-    return log_found(call, entry);
+    if (how == TESTED) return log_tested(call, entry);
+    if (!S_ISREG(status.st_mode) || is_known_source(entry)) return 0;
+    if ((verdict = log_unless_recent(call, entry, FOUND, WAS_OPENED, program_name()))) return verdict;
+    if (how == EXECUTED) return log_use(call, entry, FIRST_READ, 0, "");
+    if (how == OPENED_SOURCE) sources[entry->id % MOST_SOURCES] = entry->id;
+    attributes_beside(file_table, entry)->is_read_logged = 0;
+    return 0;
 }
 
 static void note_found(int at, const char *path, int flags, enum finding how) {
@@ -133,7 +151,7 @@ void note_use(const struct call *call, long result) {
     if (at == AT_FDCWD || at == ROOT_FD || number == SYS_openat) note_links_in(at, path);
     if (result < 0 || is_stat || number == SYS_readlinkat) return;
     if (number == SYS_openat)
-        note_found(result, "", AT_EMPTY_PATH, OPENED);
+        note_found(result, "", AT_EMPTY_PATH, is_python_source(path) ? OPENED_SOURCE : OPENED);
     else
         note_found(at, path, 0, number == SYS_execve ? EXECUTED : TESTED);
 }

@@ -2,7 +2,7 @@
 
 import pytest
 
-from towline.client.listings import listing_of
+from towline.client.listings import Folder, listing_of
 from towline.programs.name_uses import NameUses
 
 
@@ -14,12 +14,22 @@ from towline.programs.name_uses import NameUses
         ("cd obs; cat *", "shell", "obs", "a.nc", "b.nc", "README plot.png"),
         ("n=$(ls *.nc | wc -l)", "shell", "", "", "b.nc", "b.nml"),
         ("ls -t restart.* | head -n 1", "shell", "", "restart.1", "restart.2", "in.2"),
-        ("ls obs | wc -l", "program", "obs", "a", "b", "notes run.sh b.log"),
+        ("ls obs | wc -l", "program", "obs", "a", "b notes", "a~"),
+        ("ls obs | sort", "program", "obs", "a", "b", "notes run.sh b.log"),
         ("ls $1 | wc -l", "program", "obs", "", "b.nc", "README.md"),
         ("ls | grep -c dat", "program", "", "a.dat a.txt", "b.dat", "b.txt"),
         ('glob.glob(f"{top}/obs/*.nc")', "program", "obs", "a.nc a.csv", "b.nc", "b.csv"),
+        ('find out -name "m$1_*.nc"', "program", "out", "m1_a.nc", "m1_b.nc", "m2_a.nc"),
+        ('glob.glob(os.path.join("out", f"m{n}_*.nc"))', "program", "out", "m1_a.nc", "m1_b.nc", "m2_a.nc"),
+        ('find . -name "core.*" -delete', "program", "out", "m1.nc", "", "m2.nc"),
+        ("exec >run.log; ls -lh out", "program", "out", "m1.nc", "", "m2.nc"),
+        ("ls out | grep m$1", "program", "out", "m1.nc", "", "m2.nc"),
+        ("cp *.nml $W; cd $W; cp *.nc $SLURM_SUBMIT_DIR", "shell", "", "a.nml m1.nc", "b.nml", "m2.nc"),
+        ("cd $SLURM_SUBMIT_DIR; cat *.nc", "shell", "", "a.nc", "b.nc", ""),
         ("gzip out.$ID*", "shell", "", "out.1.a", "out.1.b", "out.2.a out.10.a"),
         ("./model; ls -l out/* 2>&1 || true; rm -f out/*.tmp", "shell", "out", "1.nc", "", "2.nc 2.tmp"),
+        ("cat *.nml\nprint((a + b)*t)", "shell", "", "a.nml", "b.nml", "notes.txt"),
+        ("julia tools/run.jl", "program", "tools", "run.jl a.toml", "", "b.toml"),
         ("ls -lt | head; ./model in.$1", "program", "", "in.1", "", "in.2"),
         ("ls | sort; ./model in.1", "program", "", "in.1", "", "in.2"),
         ('case $1 in\n *) n=$((2 * $1));;\nesac; echo "$*" ${1%.*}; rm -f *.o', "shell", "", "in.1", "", "in.2 a.o"),
@@ -27,10 +37,39 @@ from towline.programs.name_uses import NameUses
     ],
 )
 def test_which_new_names_a_listing_was_after(script, lister, folder, had, counted, others):
-    listing = listing_of(
-        [f"/top/{folder}".rstrip("/")], had.split(), {lister: 1}, NameUses([script]), is_top=not folder
-    )
-    assert [name for name in f"{counted} {others}".split() if listing and listing.is_after(name)] == counted.split()
+    place = Folder([f"/top/{folder}".rstrip("/")], not folder, dict.fromkeys(had.split(), 0), had.split()[:1], ())
+    listing = listing_of(place, {lister: 1}, NameUses([script]), for_jobs=False)
+    assert list(filter(listing.sought_ns, f"{counted} {others}".split())) == counted.split()
+
+
+@pytest.mark.parametrize(
+    ("script", "folder", "used", "unused", "written", "name", "counts"),
+    [
+        ("cat obs/*", "obs", "a", "", "", "b", True),
+        ("cat *.nc", "", "a.nc", "", "", "b.nc", True),
+        ("ls obs | wc -l", "obs", "", "a", "", "b", True),
+        ("touch done.$1; [ $(ls done.* | wc -l) = 3 ] && ./merge", "", "", "", "done.1", "done.2", True),
+        ('echo "$(ls out | wc -l) files so far"', "out", "", "", "1.nc", "2.nc", False),
+        ("cp *.nc $ARCHIVE", "", "", "", "1.nc", "2.nc", False),
+        ("ls -t restart.$1.* | head -n 1", "", "restart.1.a", "restart.2.a", "", "restart.2.b", False),
+        ("[ $1 = all ] && cat out/*.nc; cat out/$1.*", "out", "1.nc", "2.nc", "", "3.nc", False),
+        ("unpack() { tar xf *.tar; }; cat *.nml", "", "a.nml", "", "", "b.tar", False),
+        ("rm -f out/$1.*; cd $W; cp *.nc ..", "out", "", "", "", "2.nc", False),
+        ("cat *.nml $OUT/*.nc", "", "a.nml a.nc", "", "", "2.nc", False),
+        ("[name for name in os.listdir('out') if is_mine(name)]", "out", "1.nc", "", "", "2.nc", False),
+    ],
+)
+def test_which_names_of_other_jobs_count(script, folder, used, unused, written, name, counts):
+    used_ns = dict.fromkeys(used.split(), 2) | dict.fromkeys(unused.split(), 0)
+    place = Folder([f"/top/{folder}".rstrip("/")], not folder, used_ns, written.split(), ())
+    listing = listing_of(place, {"shell": 1, "program": 1}, NameUses([script]), for_jobs=True)
+    assert bool(listing.sought_ns(name)) == counts
+
+
+def test_a_later_listing_for_something_else_does_not_date_a_pattern():
+    place = Folder(["/top"], True, {"a.nml": 2}, ["1.nc"], ())
+    listing = listing_of(place, {"shell": 9}, NameUses(["cp *.nml $W; ./model; gzip *.nc"]), for_jobs=False)
+    assert (listing.sought_ns("b.nml"), listing.sought_ns("2.nc")) == (2, 9)
 
 
 @pytest.mark.parametrize(

@@ -22,7 +22,7 @@ FILES = (
     [
         ("touch in/own; cat in/*", "echo 2 >in/b", "/in/b", False),
         ("cat in/*", "echo 2 >in/b", "/in/b", True),
-        ("echo m*/done", "mkdir m3; touch m3/done", "/m3", True),
+        ("n=$(ls m*/done | wc -l)", "mkdir m3; touch m3/done", "/m3", True),
         ("ls in | wc -l", "echo 2 >in/b", "/in/b", False),
         ("ls in | wc -l", "rm in/z", "/in/z", True),
         ("find m2 -type f >list", "touch m2/new.nc", "/m2/new.nc", False),
@@ -43,7 +43,7 @@ def test_a_name_changes_before_its_use(jobs, use, change, named, by_job):
 
 def test_names_that_a_job_was_not_after_fail_nothing(jobs):
     jobs.sh(f"{FILES}; touch old.log m1/helper.py m1/table.1 core; echo import helper >m1/run.py")
-    uses = "ls -lR . in; ls -l in/*; ls | wc; du -s m2; rm -f *.tmp core; cat case.1* forcing; test -e GO_ON"
+    uses = "ls -lR . in; ls -l in/* old.log; ls | wc; du -s m2; rm -f *.tmp core; cat case.1* forcing; test -e GO_ON"
     reader = jobs.submit(f"{GATE}; {uses}; {sys.executable} -S m1/run.py")
     assert jobs.outcome(jobs.submit("echo 3 | tee in/c case.3 m2/result"))[0] == "COMPLETED"
     jobs.sh("touch notes.txt obs~ next.sh new.log in/b m1/other.py m1/table.2 m2/plot.png; rm old.log core")
@@ -83,3 +83,30 @@ def test_a_head_that_follows_a_touch_does_not_come_twice_in_silence(jobs, start)
     ids = [jobs.submit(f"{gate}; sh start table; echo $SLURM_JOB_ID >>table") for gate in (GATE, ":")]
     assert jobs.outcome(ids[1]) == ("COMPLETED", "")
     assert "/table and did not find it" in jobs.outcome(jobs.let_end(ids[0]))[1]
+
+
+def test_a_read_that_goes_on_after_a_restart_is_no_later_one(jobs):
+    reader = jobs.submit(f"exec 3<obs; head -c 1 <&3; touch used; {GATE}; cat <&3")
+    jobs.await_file(reader, "used"), jobs.sh("rm obs")
+    jobs.towline("hold", reader), jobs.towline("release", reader)
+    assert jobs.outcome(jobs.let_end(reader)) == ("COMPLETED", "")
+
+
+def test_python_quotes_a_source_that_has_been_edited_since_it_began(jobs):
+    waits = "open('used', 'w')\nwhile not os.path.exists('go'): time.sleep(0.05)\nos.remove('go')"
+    (jobs.towline.cwd / "run.py").write_text(f"import os, time, warnings\n{waits}\nwarnings.warn('late')")
+    reader = jobs.submit(f"{sys.executable} -S run.py")
+    jobs.await_file(reader, "used"), jobs.sh("echo pass >run.py")
+    assert jobs.outcome(jobs.let_end(reader)) == ("COMPLETED", "")
+    assert "warnings.warn('late')" in jobs.sh(f"cat slurm-{reader}.out")
+
+
+def test_members_that_list_for_their_own_files_pass(jobs):
+    (jobs.towline.cwd / "own.py").write_text('import glob, sys\nglob.glob(f"m1/{sys.argv[1]}_*.nc")')
+    (jobs.towline.cwd / "member").write_text(
+        f'echo $1 >m1/$1_a.nc; {sys.executable} -S own.py $1; find m1 -name "$1_*.nc"; find . -name "core.*" -delete\n'
+        "work=$(mktemp -d); cp *.py $work; cd $work; echo $1 >result_$1.nc; cp *.nc $SLURM_SUBMIT_DIR\n"
+        "cd $SLURM_SUBMIT_DIR; exec >run_$1.log; ls -lh m1\n"
+    )
+    first, second = jobs.submit("sh member 1"), jobs.submit(f"{GATE}; sh member 2")
+    assert jobs.outcome(first) == jobs.outcome(jobs.let_end(second)) == ("COMPLETED", "")

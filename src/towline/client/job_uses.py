@@ -8,7 +8,7 @@ from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass, field
 
 from towline.client.download import open_snapshot
-from towline.client.listings import Listing, listing_of
+from towline.client.listings import Folder, Listing, listing_of
 from towline.client.session import Session
 from towline.programs.name_uses import NameUses
 from towline.protocol.jobs import JobStatus
@@ -36,6 +36,16 @@ _MOST_SCRIPTS, _MOST_SCRIPT_BYTES = 100, 1 << 16
 
 def name_of(path: bytes) -> str:
     return os.fsdecode(os.path.basename(path))
+
+
+async def _text_of(content: StoredContent, file: File) -> str:
+    try:
+        data = await content.read(file, 0, _MOST_SCRIPT_BYTES)
+    except StoreError as error:
+        if error.code not in ("lost", "moved"):  # as an earlier leg's delivered file may be
+            raise
+        return ""
+    return "" if b"\0" in data else os.fsdecode(data)
 
 
 @dataclass
@@ -67,19 +77,11 @@ class JobUses:
         texts = [os.fsdecode(self._sights.script)]
         read = ((os.fsdecode(path), self.before.entries[path]) for path in self._by_path(self.output.reads))
         small = {path: each for path, each in read if isinstance(each, File) and each.size_bytes <= _MOST_SCRIPT_BYTES}
-        room = _MOST_SCRIPTS
-        for names in (NameUses([text]).names for text in texts):  # which grow meanwhile
-            for path in [path for path in small if os.path.basename(path) in names or path.endswith((".sh", ".py"))][
-                :room
-            ]:
-                room -= 1
-                try:
-                    data = await content.read(small.pop(path), 0, _MOST_SCRIPT_BYTES)
-                except StoreError as error:
-                    if error.code not in ("lost", "moved"):  # as an earlier leg's delivered file may be
-                        raise
-                else:
-                    texts += [os.fsdecode(data)] * (b"\0" not in data)
+        for text in texts:  # which grow meanwhile
+            names = NameUses([text]).names
+            for path in [path for path in small if os.path.basename(path) in names or path.endswith((".sh", ".py"))]:
+                if len(texts) <= _MOST_SCRIPTS:
+                    texts.append(await _text_of(content, small.pop(path)))
         self.scripts = NameUses(texts)
 
     @property
@@ -145,15 +147,20 @@ class JobUses:
         }
 
     @functools.cached_property
-    def found(self) -> dict[bytes, int]:
+    def _found_by_name(self) -> dict[bytes, int]:
+        found = self._by_path(self._sights.found)
+        for link, at_ns in [(link, at_ns) for path, at_ns in found.items() for link in self._links_from(path)]:
+            found[link] = max(at_ns, found.get(link, 0))
+        return found
+
+    def found(self, listings: Mapping[bytes, Listing]) -> dict[bytes, int]:
         """The inputs that it saw to be there. Not those that it changed, since `rm -f` and `mkdir -p` look first."""
-        found, entries = self._by_path(self._sights.found), self.before.entries
-        seen = [(link, at_ns) for path, at_ns in found.items() for link in self._links_from(path)]
-        for folder, listing in self.listings.items():
-            names = (name for name in self.before.names_in(folder) if listing.is_after(os.fsdecode(name)))
-            seen += ((folder + b"/" + name, listing.at_ns) for name in names)
-        for path, at_ns in seen:
-            found[path] = max(at_ns, found.get(path, 0))
+        found, entries = dict(self._found_by_name), self.before.entries
+        for folder, listing in listings.items():
+            for name in self.before.names_in(folder):
+                if at_ns := listing.sought_ns(os.fsdecode(name)):
+                    path = folder + b"/" + name
+                    found[path] = max(at_ns, found.get(path, 0))
         changed = {each for path in (*self.writes, *self.exempt) for each in (path, *parents_of(path))}
         return {
             path: at_ns
@@ -177,20 +184,31 @@ class JobUses:
             follow_links(path, link_at)
         return links
 
+    def listings(self, *, for_jobs: bool) -> dict[bytes, Listing]:
+        """By folder: what counts of the user's names, or with `for_jobs` of other jobs'."""
+        listings = {
+            path: listing_of(folder, self._sights.listed[path], self.scripts, for_jobs=for_jobs)
+            for path, folder in self._listed.items()
+        }
+        return {path: listing for path, listing in listings.items() if listing.patterns or listing.kinds}
+
     @functools.cached_property
-    def listings(self) -> dict[bytes, Listing]:
-        listings, links = {}, defaultdict[bytes, list[bytes]](list)
+    def _listed(self) -> dict[bytes, Folder]:
+        folders, links = {}, defaultdict[bytes, list[bytes]](list)
         for path, entry in self.after.entries.items() if self._sights.listed else ():
             if isinstance(entry, Symlink):
                 links[self.after.resolve(path)].append(path)
-        for folder, times_ns in self._sights.listed.items():
+        missed = defaultdict[bytes, list[str]](list)
+        for path in self.looks:
+            missed[os.path.dirname(path)].append(name_of(path))
+        for folder in filter(self.counts, self._sights.listed):
             others = (link + folder[len(end) :] for end in (folder, *parents_of(folder)) for link in links.get(end, ()))
+            given, left = ([folder + b"/" + name for name in at.names_in(folder)] for at in (self.before, self.after))
+            used_ns = {name_of(path): self._found_by_name.get(path) or self.reads.get(path, 0) for path in given}
+            written = {name_of(path) for path in left if path in self.writes or path not in self.before.entries}
             paths = list(map(os.fsdecode, (folder, *others)))
-            names = set(map(os.fsdecode, self.before.names_in(folder) + self.after.names_in(folder)))
-            listing = listing_of(paths, names, times_ns, self.scripts, is_top=folder == self.before.directory)
-            if listing and self.counts(folder):
-                listings[folder] = listing
-        return listings
+            folders[folder] = Folder(paths, folder == self.before.directory, used_ns, written, missed[folder])
+        return folders
 
     @functools.cached_property
     def writes(self) -> dict[bytes, Write]:

@@ -133,11 +133,12 @@ class Rivals:
             if job.state == "completed" and at_ns != WAS_PUT and key not in own_shapes
         ]
         if job.state == "completed":
-            for path, at_ns in uses.found.items():
+            listings = uses.listings(for_jobs=True)
+            for path, at_ns in uses.found(listings).items():
                 used.append((id, _FOUND + path, at_ns, uses.replaced_ns(path), encode(uses.before.entries[path])))
-            for path, listing in uses.listings.items():
+            for path, listing in listings.items():
                 names = {*uses.before.names_in(path), *uses.after.names_in(path)}
-                used.append((id, _LISTED + path, listing.at_ns, 0, encode((listing, names))))
+                used.append((id, _LISTED + path, max(listing.patterns.values()), 0, encode((listing, names))))
         sites, had = list({*job.inputs.sites, *job.snapshot.sites}), set(uses.inputs.had)
         tries = uses.inputs.lineage.tries.values() if uses.inputs.lineage else ()
         had.update(map(int, job.rerun_of), *tries)  # it is meant to do without their changes
@@ -232,8 +233,9 @@ class Rivals:
         listing, names = msgspec.msgpack.decode(rows[0][1], type=tuple[Listing, set[bytes]])
         for _, _, writer_id, at_ns, what in rows:
             folder, name = os.path.split(path := msgspec.msgpack.decode(what, type=_Change).path)
-            if name not in names and listing.is_after(os.fsdecode(name), of_a_job=True) and self._rival(job, writer_id):
-                removals = self._database.execute(_WRITES_BETWEEN, (_FOUND + path, at_ns, listing.at_ns)).fetchall()
+            listed_ns = listing.matched_ns(os.fsdecode(name))
+            if name not in names and at_ns <= listed_ns and self._rival(job, writer_id):
+                removals = self._database.execute(_WRITES_BETWEEN, (_FOUND + path, at_ns, listed_ns)).fetchall()
                 if not removals:
                     what = f"listed {shown(folder)} and did not find {shown(path)}, though job {writer_id} had made it"
                     return f"{what} by then. Each job works on a copy of the directory. {_ADVICE}"

@@ -14,20 +14,30 @@ from typing import NamedTuple
 from towline.programs.shell_commands import outermost_commands
 from towline.programs.shell_text import LONGEST_LINE, code_lines, words_in
 
-VARIABLE = r"\$\w+|\$?\{[^{}]*\}"
+VARIABLE = r"\$\d|\$\w+|\$?\{[^{}]*\}"
 _WORD = r"[^\s;&|()<>`]+"
 _START = r"(?:^|[;{]|&&|\|\||\b(?:then|else|do)\b)[ \t]*"
 _ASSIGNMENT = re.compile(rf"(?<![\w/$.-])(\w+)=({_WORD})?")
 # What these find only shows in the job's output, or is tidied away.
 _IDLE = re.compile(
-    rf"{_START}(?:(?:ls|du|rm|chmod|chgrp)\b(?:2>&1|2>|[^;&|>\n])*|ls +-\w*l[^;&|>\n]*\| *(?:head|tail)\b[^;&|>\n]*)"
+    rf"{_START}(?:(?:ls|du|rm|chmod|chgrp)\b(?:2>&1|2>|[^;&|>\n])*|ls +-\w*l[^;&|>\n]*\| *(?:head|tail)\b[^;&|>\n]*"
+    r"|find\b[^;&|\n]* -delete *|ls\b[^;&|>\n]*\| *grep\b[^;&|>\n$]*\$[^;&|>\n]*)"
     r"(?=;|&&|\|\| *(?:true|:)|$)",
     re.MULTILINE,
 )
 _NO_GLOB = re.compile(
     r"\$\(\(.*?\)\)|\$[*?]|(?<=\w)[#%]+[^{}\s]*(?=\})|\[\*\]|(?:^|;;|\bin)[ \t]*[^\s()]+\)", re.MULTILINE
 )
+_PRODUCT = re.compile(r"\w*(?:\*+[^\W_]\w*)+")  # as in `(a + b)*t`, in a program that the script runs or holds
 _QUOTED = re.compile(r"""'[^']*'|"[^"]*"|\\.""")
+_CD = re.compile(rf"\b(?:cd|pushd) +({_WORD})|\bpopd\b")
+_BACK = re.compile(r"[-./]*|\$\{?(?:SLURM_SUBMIT_DIR|PBS_O_WORKDIR|(?:OLD)?PWD)?\}?/?")
+_COUNT = re.compile(
+    rf"(?P<before>(?:^|(?<=[;&|]))[^;&|\n]*?)\b(?:ls(?: +-\w+)*|find) +(?!-)(?P<word>{_WORD})"
+    r"(?: +-type +f)?(?: *2> */dev/null)? *\| *wc\b",
+    re.MULTILINE,
+)
+_KEEPS_RESULT = re.compile(r"(?!.*\b(?:echo|printf)\b).*(?:\$\(|`) *")
 _LISTER = re.compile(r"\b(?:ls|find|listdir|scandir|iterdir|walk|readdir|list\.files)\b")
 _TEST = re.compile(rf"(?:\bif[ !]+)?(?:(?:\[\[?|\btest|\()[ !]*-(?P<kind>[aefrsw])|\bls|\bstat) +(?P<word>{_WORD})")
 _HARMLESS = re.compile(
@@ -40,7 +50,10 @@ _PYTHONS_TEST = re.compile(r"^([ \t]*)if .*(?:exists|is_?file)\(.*?:(.*(?:\n\1[ 
 class Glob(NamedTuple):
     folders: tuple[str, ...]  # the last ones of its path, as far as they are known
     name: str
-    is_idle: bool
+    entered: str  # where a relative one starts, by a variable or the last `cd`, unless that may be the job's directory
+
+    is_idle: bool = False
+    is_counted: bool = False  # the script computes with the number of its names
 
     @property
     def is_bare(self) -> bool:
@@ -51,7 +64,9 @@ class Glob(NamedTuple):
 class NameUses:
     def __init__(self, texts: Iterable[str] = ()) -> None:
         lines = (line for text in texts for line in code_lines(text) if len(line) < LONGEST_LINE)
-        code = re.sub(r"(?<=\()[fr](?=[\"'])|\\?[\"']|[ \t]#.*", "", "\n".join(map(_without_quoted_stars, lines)))
+        code = re.sub(
+            r"(?:(?<=[(,])|(?<=[,=] ))[fr](?=[\"'])|\\?[\"']|[ \t]#.*", "", "\n".join(map(_without_quoted_stars, lines))
+        )
         assigned = _ASSIGNMENT.findall(code)
         counts = Counter(name for name, _ in assigned)
         values = {name: value for name, value in assigned if counts[name] == 1 and value and not value.endswith("$")}
@@ -69,7 +84,11 @@ class NameUses:
     @functools.cached_property
     def globs(self) -> set[Glob]:
         code = _NO_GLOB.sub("", self._code)
-        return {*_globs_in(_IDLE.sub("", code), False), *_globs_in("\n".join(_IDLE.findall(code)), True)}
+        used = _COUNT.sub(_as_pattern, _IDLE.sub("", code))
+        kept = (count for count in _COUNT.finditer(used) if _KEEPS_RESULT.fullmatch(count["before"]))
+        counted = {(glob.folders, glob.name) for count in kept for glob in _globs_in(count["word"])}
+        idle = {glob._replace(is_idle=True) for glob in _globs_in("\n".join(_IDLE.findall(code)))}
+        return idle | {glob._replace(is_counted=(glob.folders, glob.name) in counted) for glob in _globs_in(used)}
 
     @functools.cached_property
     def _tests(self) -> list[tuple[str, str, str]]:
@@ -110,16 +129,26 @@ def _without_quoted_stars(line: str) -> str:
     return _QUOTED.sub(lambda found: found[0] if "$(" in found[0] else re.sub(r"[*?]", "_", found[0]), line)
 
 
+def _as_pattern(count: re.Match[str]) -> str:
+    """To count a folder's names is to use `folder/*`."""
+    word = count["word"] if re.search(r"[*?\[]", count["word"]) else count["word"].rstrip("/") + "/*"
+    return f"{count['before']}ls {word} | wc"
+
+
 def _may_be(word: str, name: str) -> bool:
     return bool(re.fullmatch(".*".join(map(re.escape, re.split(VARIABLE, word))), name))
 
 
-def _globs_in(code: str, is_idle: bool) -> Iterator[Glob]:
-    for word in re.findall(r"(?:\{[^{}\s]*\}|[^\s;&|()<>`=,])+", code):
+def _globs_in(code: str) -> Iterator[Glob]:
+    moves, place = {cd.start(): cd[1] or "" for cd in _CD.finditer(code)}, ""
+    for found in re.finditer(r"(?:\{[^{}\s]*\}|[^\s;&|()<>`=,])+", code):
+        word, place = found[0], moves.get(found.start(), place)
+        start = word.rpartition("/")[0] if re.match(r"/|\.\.|\$.*/", word) else place
+        entered = "" if _BACK.fullmatch(start) else start
         folders: tuple[str, ...] = ()
         for name in word.split("/"):
-            if re.search(r"[*?]|\[.+\]", name):
-                yield Glob(folders, name, is_idle)
+            if re.search(r"[*?]|\[.+\]", name) and (folders or not _PRODUCT.fullmatch(name)):
+                yield Glob(folders, name, entered)
             if name in ("", "..", "~") or re.search(VARIABLE, name):
                 folders = ()
             elif name != ".":

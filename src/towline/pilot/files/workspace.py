@@ -177,6 +177,7 @@ class Workspace:
         replica.uses.keeps_reads = spec.queue is not None  # no other job has rivals
         replica.file_table.header.has_rivals = replica.uses.keeps_reads
         replica.uses.script = context.run_dir / SCRIPT_FILE if spec.queue else None
+        replica.uses.read_earlier = set(files.tree.reads if saved else ())
         if saved and context.node == 0:
             replica.uses.looks, replica.uses.reads = dict(files.tree.looks), dict(files.tree.reads)
             replica.uses.sights = files.tree.sights or replica.uses.sights

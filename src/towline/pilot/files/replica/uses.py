@@ -19,12 +19,15 @@ from towline.host.layouts.files import (
     FIRST_READ,
     FOUND,
     LISTED,
+    PRINTS_TO_DEVICE,
+    PRINTS_TO_LOG,
     RESIZED,
     SOUGHT,
     TIMED,
     TO_APPEND,
     TOUCHED,
     UNCHANGED,
+    WAS_OPENED,
     WROTE,
 )
 from towline.pilot.files.replica.file_table import Record
@@ -61,6 +64,10 @@ def joined_sights(of_nodes: Iterable[Sights | None]) -> Sights | None:
     return sights
 
 
+def _lists_idly(program: bytes, output: int) -> bool:
+    return program in _TIDYING or (program in _SHOWING and output in (PRINTS_TO_LOG, PRINTS_TO_DEVICE))
+
+
 class Uses:
     def __init__(self, model: Model) -> None:
         self._model = model
@@ -70,6 +77,8 @@ class Uses:
         self.reads: dict[int, int] = {}
         self.sights = Sights()
         self.script: RunPath | None = None  # it exists once the script has started on this node
+        self.read_earlier = set[int]()  # the indexes of the inputs that any node had read before the restore
+        self._opened = set[int]()  # since the restore, after which a read that merely goes on is logged again
         self._recent = deque[bytes](maxlen=_MOST_RECENT_LOOKS)  # keys of `looks`
 
     def sights_so_far(self) -> Sights | None:
@@ -81,9 +90,9 @@ class Uses:
     def note_reads(self, records: Sequence[Record]) -> None:
         """Call it before the model has these records' changes."""
         overwritten = set()
-        for kind, file_id, start, _, time_ns, _, _, _ in records if self.keeps_reads else ():
+        for kind, file_id, start, _, time_ns, _, _, program in records if self.keeps_reads else ():
             if kind == FOUND | TIMED and is_input(file_id):
-                self.sights.found[input_index(file_id)] = time_ns
+                self._note_found(input_index(file_id), start, program, time_ns)
             elif kind == TO_APPEND | TIMED:
                 self.sights.appending.add(file_id)
             elif kind == FIRST_READ | TIMED and file_id not in overwritten:
@@ -91,15 +100,24 @@ class Uses:
             elif start == 0 and kind & ~TIMED in (WROTE, RESIZED):
                 overwritten.add(file_id)
 
+    def _note_found(self, index: int, detail: int, program: bytes, time_ns: int) -> None:
+        if detail == WAS_OPENED:
+            self._opened.add(index)
+        if program not in _TIDYING and detail != PRINTS_TO_LOG:
+            self.sights.found[index] = time_ns
+
     def note_read(self, file_id: int, time_ns: int = 0) -> None:
         """It does not count if the job has overwritten the file, and so reads its own version.
 
         With no time it counts only as a first read, since it may be that of a restore, or go on with an earlier one.
         """
-        if not (self.keeps_reads and is_input(file_id)) or (not time_ns and input_index(file_id) in self.reads):
+        if not (self.keeps_reads and is_input(file_id)):
+            return
+        index = input_index(file_id)
+        if (index in self.reads or index in self.read_earlier) and not (time_ns and index in self._opened):
             return
         if (inode := self._model.peek(file_id)) and not (inode.is_rewritten and is_changed_input(inode)):
-            self.reads[input_index(file_id)] = time_ns or time.time_ns()
+            self.reads[index] = time_ns or time.time_ns()
 
     def note_looks(self, records: Sequence[Record]) -> None:
         """Call it once the model has these records' changes."""
@@ -107,8 +125,8 @@ class Uses:
         for (start, path), time_ns in last.items():
             if start in self._model.inodes:
                 self._note_look(self._model.path(start, path), time_ns)
-        for kind, folder, prints_to_log, _, time_ns, _, _, program in records if self.keeps_reads else ():
-            if kind == LISTED | TIMED and not (program in _TIDYING or (prints_to_log and program in _SHOWING)):
+        for kind, folder, output, _, time_ns, _, _, program in records if self.keeps_reads else ():
+            if kind == LISTED | TIMED and not _lists_idly(program, output):
                 self._note_listing(folder, "shell" if _SHELL.fullmatch(program) else "program", time_ns)
 
     def _note_listing(self, folder: int, lister: Lister, time_ns: int) -> None:
