@@ -155,6 +155,7 @@ def test_a_reruns_calls_repeat_only_the_jobs_that_were_asked_for_alike(scene):
     assert [tables.jobs[str(job)].rerun_of for job in range(12, 15)] == [["2", "7"], ["4", "8"], ["9"]]
     submit(("year", "1"), ("year", "2"))
     run_caller(scene, *scene.ask(api.Rerun(key="fourth", ids=["2"]), user))
+    submit(("year", "1"), ("year", "2"))  # at a later time
     scene.removed.add("18")
     scene.ask(api.Cancel(ids=["18"])), scene.wait(3), scene.ask(api.Remove(ids=["18"]))
     tables = run_caller(scene, *scene.ask(api.Rerun(key="fifth", ids=["2"]), user))

@@ -236,3 +236,10 @@ def test_the_last_leg_of_a_rerun_does_not_add_the_first_legs_lines_again(me):
     assert "another try" in me("fetch", one + 3, ".", status=1).stderr
     me("fetch", one + 3, ".", "--replace")
     assert table.read_text().split() == ["head", "one", "two"]
+
+
+def test_the_callers_start_time_is_no_variable_of_the_job_that_it_submits(me):
+    scripts(me, one='until [ "$(date +%s)" -gt $SLURM_JOB_START_TIME ]; do sleep 0.2; done; qsub -V two')
+    (me.cwd / "two").write_text("#!/bin/sh\n#PBS -l select=1\nenv | grep -c _JOB_START_TIME; true\n")
+    me("wait", one := int(me("submit", "one").stdout))
+    assert printed(me, one + 1) == ["0"]

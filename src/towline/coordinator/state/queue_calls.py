@@ -120,15 +120,23 @@ class QueueCalls:
                 if is_counted:
                     self._callers[job.id] = None
                 return
+            varied = frozenset[str]()
             if isinstance(call := unpack(calls, index), SubmitCall):
+                varied = self._varied_by(job, index, call.spec)
                 self._submit(job, index, call)
             else:
                 self._withdraw(job, call)
-            self._context.apply(job, events.CallTaken())
+            self._context.apply(job, events.CallTaken(varied))
         if not job.counted_calls:
             self._callers.pop(job.id, None)
             self._earlier.pop(job.id, None)
             self._recounts.leave(job.id)
+
+    def _varied_by(self, job: Job, index: int, spec: JobSpec) -> frozenset[str]:
+        tables = self._context.tables
+        made = (name for call in reversed(range(index)) for name in self._submissions.made_by(job.user, job.id, call))
+        before = next((tables.specs[name] for name in made if name in tables.jobs), spec)
+        return frozenset(name for name, _ in spec.env.items() ^ before.env.items())
 
     def _repeated_by(self, job: Job, spec: JobSpec) -> dict[int | None, Job]:
         if job.rerun_of and job.id not in self._earlier:

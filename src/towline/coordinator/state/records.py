@@ -249,6 +249,7 @@ class Job(Record, omit_defaults=True):
     awaited_bytes: int = 0  # the room that it waits for, after too many of those
     events: list[UserEvent] = []  # see `user_events.py`
     calls_taken: int = 0  # how many of its calls of `sbatch` have become jobs
+    varied_variables: list[str] | None = None  # those in which these calls differ. None: not recorded
     counted_calls: list[bytes] = []  # all of its calls that count, for as long as some have yet to be taken
     delivery: DeliveryRecord = NOTHING_DELIVERED
     has_gone_back: bool = False  # a restart has made it repeat work

@@ -33,10 +33,13 @@ class EarlierCalls:
             for jobs in filter(None, made := list(self._calls_of(name))):
                 command, variables = _hashes_of(tables.specs[jobs[0].id], {})
                 calls[command].append((variables, [job.id for job in jobs]))
+            varied = earlier.varied_variables if (earlier := tables.jobs.get(name)) else None
             for alike in calls.values():
                 telling = {key for variables, _ in alike for key in variables}
-                if all(made):  # or else any of them may tell a call from one whose jobs have been removed
+                if all(made):
                     telling = {key for key in telling if len({variables.get(key) for variables, _ in alike}) > 1}
+                elif varied is not None:  # or else any of them may tell a call from one whose jobs have been removed
+                    telling = set(varied)
                 alike[:] = [({key: variables.get(key) for key in telling}, ids) for variables, ids in alike]
 
     def _calls_of(self, name: JobId) -> Iterator[list[Job]]:

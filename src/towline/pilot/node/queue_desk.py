@@ -68,7 +68,9 @@ _ONLY_ITS_OWN = (
     " their ids"
 )
 # Towline or the shell gives each job these anew.
-_NOT_PASSED_ON = re.compile(r"TOWLINE_\w+|GLIBC_TUNABLES|OPENSSL_ia32cap|(OLD)?PWD|SHLVL|_|HOSTNAME|")
+_NOT_PASSED_ON = re.compile(
+    r"TOWLINE_\w+|SLURM_JOB_(START|END)_TIME|GLIBC_TUNABLES|OPENSSL_ia32cap|(OLD)?PWD|SHLVL|_|HOSTNAME|"
+)
 
 
 class QueueDesk:

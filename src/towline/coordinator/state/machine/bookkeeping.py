@@ -192,6 +192,8 @@ def note_cancel(change: Change, event: events.CancelAsked) -> None:
 
 
 def count_call(change: Change, event: events.CallTaken) -> None:
+    if change.job.varied_variables is not None or not change.job.calls_taken:
+        change.job.varied_variables = sorted(event.varied.union(change.job.varied_variables or ()))
     change.job.calls_taken += 1
     if change.job.calls_taken >= len(change.job.counted_calls):
         change.job.counted_calls = []

@@ -180,6 +180,8 @@ class CancelAsked(Event):
 class CallTaken(Event):
     """The next of its calls of `sbatch` or `scancel` has been carried out."""
 
+    varied: frozenset[str] = frozenset()  # the variables in which it differs from the submission before
+
 
 class CannotRun(Event):
     cause: StopCause
