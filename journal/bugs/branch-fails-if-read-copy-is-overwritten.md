@@ -1,6 +1,6 @@
 # A branch reads a copy of its changed file, `cp -p` later overwrites that copy, and the sound member fails
 
-**Open.** `tests/known_issues/cases/branch-fails-if-read-copy-is-overwritten/` shows it.
+**Fixed.** The list of reads in `tests/end_to_end/test_branch.py` shows it.
 
 Kind: crash
 Rank: 2
@@ -12,6 +12,7 @@ Got: It fails with "it never read its changed nml".
 Cause: `Unread._is_unread_copy` in `pilot/files/replica/unread.py` goes by the access time, which `cp -p` and `touch -r` set back.
 Repeats: 2 of 2
 Control: Passes without `-p`.
-Avoid: Remove the copy before making the next.
 Made by: 064e1d50
 Found by: a model testing the recent fixes
+
+A copy whose times have been set anew counts as read, since nothing then shows that it was not.

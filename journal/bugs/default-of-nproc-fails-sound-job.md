@@ -1,6 +1,6 @@
 # A called script has `nproc` only as a default that it does not use, and the sound job fails
 
-**Open.** `tests/known_issues/cases/default-of-nproc-fails-sound-job/` shows it.
+**Fixed.** `tests/batch/test_counted_steps.py` shows it.
 
 Kind: crash
 Rank: 2
@@ -12,6 +12,7 @@ Got: The job fails: "go.sh ran `mpiexec -n 2 ./model`, with ranks by a node's co
 Cause: `counted_among` in `batch/counted_steps.py` blames any call that has the words of a line which may have counted cores, even if no count of cores gives that number.
 Repeats: 2 of 2
 Control: Passes with a number as the default.
-Avoid: Give `-n` to `towline`.
 Made by: d54b3215
 Found by: a model testing the recent fixes
+
+A step is now blamed only if a count of cores can give its number, and nothing else that the script was given does. See [the fix that it mends](called-script-counts-too-few-cores.md).

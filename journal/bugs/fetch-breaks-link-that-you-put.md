@@ -1,6 +1,6 @@
 # The user puts a namelist that is a link to an outside file, and `fetch` replaces the link with a copy
 
-**Open.** `tests/known_issues/cases/fetch-breaks-link-that-you-put/` shows it.
+**Fixed.** `test_a_link_that_was_put_stays_a_link_when_the_job_is_fetched` shows it.
 
 Kind: broken promise
 Rank: 2
@@ -12,6 +12,7 @@ Got: `nml` becomes a plain file, with a note that its target has changed. Later 
 Cause: The put now replaces the target in the job. `_may_write` and `_replace_links` in `client/fetching/view.py` take that for a change by the job that clashes with one by the user.
 Repeats: 2 of 2
 Control: Passes if the edit comes before the submission.
-Avoid: Fetch to another folder, or make the link again.
 Made by: 47e0bc13
 Found by: a model testing the recent fixes
+
+A fetch no longer takes the target of a put link for the job's own change.
