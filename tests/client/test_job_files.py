@@ -15,6 +15,7 @@ from towline.batch.units import parse_duration, parse_size
 from towline.cli.job_options import build_job
 from towline.client import Command, Job, Refusal
 from towline.client.members import expand
+from towline.client.names import listed
 from towline.client.needs import Needs
 from towline.client.placeholders import fill, fill_command
 from towline.client.table import read_parameters
@@ -612,3 +613,17 @@ def test_a_filled_batch_script_has_no_other_directives_than_the_job(tmp_path):
     (tmp_path / "tool4.sh").write_text("#!/bin/sh\n")
     [member] = expand(job)
     assert member.spec.queue.copy.interpreter == ["/bin/bash"] and tmp_path / "tool4.sh" in member.code
+
+
+@pytest.mark.parametrize("comment", ["! a 5' grid", "! at 30\xb015'", "! the users' own"])
+def test_a_lone_quote_in_a_namelists_comment_opens_nothing(comment):
+    assert fill(f"dx = 5 {comment}\ntitle = {{a:quoted}}\n", {"a": "a b"}).endswith("title = 'a b'\n")
+
+
+def test_a_variable_is_never_given_the_text_of_none():
+    with pytest.raises(ValueError, match="`env` has no value for A"):
+        Job(command="true", ranks=1, env={"A": None})
+
+
+def test_an_id_may_be_one_of_numpys_numbers():
+    assert listed(numpy.int64(2)) == listed(numpy.arange(2, 3)) == ["2"]

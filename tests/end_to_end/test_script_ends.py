@@ -106,3 +106,15 @@ def test_the_variables_of_a_call_of_qsub_replace_the_directives(me):  # noqa: F8
 def test_luas_temporary_file_is_in_the_jobs_scratch_folder(me):  # noqa: F811
     write(me, "#!/bin/sh -e\n#SBATCH -n 1\nf=$(mktemp /tmp/lua_XXXXXX); echo a >$f; cat $f $TMPDIR/lua_*; rm $f")
     assert me("run", "job.slurm").stdout == "a\na\n"
+
+
+def test_sacct_shows_a_cancelled_step_as_cancelled(me):  # noqa: F811
+    script = """#!/bin/bash
+        #SBATCH -n 1 -e errors
+        srun sh -c 'touch ready; sleep 600' &
+        until [ -e ready ]; do sleep 0.1; done
+        scancel $SLURM_JOB_ID.0; wait; srun sh -c 'exit 137'; scancel $SLURM_JOB_ID.1
+        for step in 0 1; do sacct -nP -j $SLURM_JOB_ID.$step -o State,ExitCode; done
+    """
+    write(me, script)
+    assert me("run", "job.slurm").stdout == "CANCELLED|0:9\nFAILED|137:0\n"

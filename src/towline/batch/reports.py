@@ -91,13 +91,14 @@ def row_of(spec: JobSpec, job: str, user: str, ran_s: float | None, now_at: floa
 
 def steps_row(job: Row, number: int, step: SrunStep, ran_s: float) -> Row:
     state = "RUNNING" if step.status is None else "FAILED" if step.status else "COMPLETED"
+    was_cancelled = step.is_cancelled and state == "FAILED"
     return {
         **{name: job[name] for name in ("ArrayJobId", "ArrayTaskId", "Account")},
         **{name: f"{job[name]}.{number}" for name in ("JobId", "JobIdRaw")},
         "Step": str(number),
         "JobName": os.fsdecode(step.name),
-        "JobState": state,
-        "ExitCode": f"{step.status or 0}:0",
+        "JobState": "CANCELLED" if was_cancelled else state,
+        "ExitCode": "0:9" if was_cancelled else f"{step.status or 0}:0",
         "NumTasks": str(step.ranks),
         "RunTime": str(int((ran_s if step.ended_s is None else step.ended_s) - step.began_s)),
     }

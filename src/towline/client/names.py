@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterable, Sequence
+from numbers import Integral
 
 from towline.batch.arrays import parse_members
 from towline.client.session import Session
@@ -16,7 +17,7 @@ NUMBERS = r"\d[\d,-]*"
 
 def listed(words: str | Iterable[str]) -> list[str]:
     """A lone string is a list of one, never of its characters. An id may be given as a number."""
-    return [str(word) for word in ([words] if isinstance(words, str | int) else words)]
+    return [str(word) for word in ([words] if isinstance(words, str | Integral) else words)]
 
 
 def expand_names(word: str) -> list[str]:

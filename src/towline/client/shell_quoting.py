@@ -12,6 +12,7 @@ Place = Literal["code", "quotes", "passed on", "backticks", "document", "verbati
 
 _SIGN = re.compile(r"\\[\s\S]|\$\(|<<<?|[\"'`()#\n]")
 _BEFORE_CODE = re.compile(r"(sh(\s+-[\w-]+)*\s+-\w*c|\beval)\s+$")
+_BEFORE_APOSTROPHE = re.compile(r"([^\W\d_]|!.*\d)\Z")
 _PLACES: dict[str, Place] = {"(": "code", '"': "quotes", "c": "passed on", "`": "backticks"}
 
 
@@ -47,7 +48,7 @@ def _places(text: str) -> tuple[list[int], list[Place]]:
         elif sign == "'":
             end = up_to("'")
             # An apostrophe, as in the comment of a namelist, opens nothing.
-            if not (before[-1:].isalpha() and (end == len(text) or "\n" in text[at:end])):
+            if not (_BEFORE_APOSTROPHE.search(before) and (end == len(text) or "\n" in text[at:end])):
                 found[at], at = "quotes", end + 1
         elif sign == "#" and before[-1:] in " \t\n;&|(":
             found[at], at = "verbatim", up_to("\n")

@@ -6,6 +6,7 @@ next commits. So each call submits once, and a call that is rolled back submits 
 A `scancel` of such a job is an entry of the same list.
 """
 
+import signal
 import zlib
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -51,6 +52,7 @@ class SrunStep(Record, array_like=True):
     began_s: float  # these two are values of `ScriptState.ran_s`
     ended_s: float | None = None
     status: int | None = None
+    is_cancelled: bool = False  # the script asked for its end while it ran
 
 
 class ScriptState(Record, omit_defaults=True):
@@ -70,6 +72,11 @@ class ScriptState(Record, omit_defaults=True):
         if len(self.steps) > MOST_LISTED_STEPS:
             older = list(self.steps)[: MOST_LISTED_STEPS // 2]
             del self.steps[next((each for each in older if self.steps[each].status == 0), older[0])]
+
+    def signal_step(self, number: int, signal_number: int) -> None:
+        self.step_signals += ((number, signal_number),)
+        if signal_number == signal.SIGKILL and (step := self.steps.get(number)) and step.status is None:
+            self.steps[number] = msgspec.structs.replace(step, is_cancelled=True)
 
     def note_steps_end(self, number: int, status: int) -> None:
         self.worst_status = max(self.worst_status, status)

@@ -233,7 +233,8 @@ class QueueDesk:
             raise Refusal(f"it {error}") from None
         steps = [id for id in ids if re.fullmatch("[0-9]{1,9}", id.step) and self._is_own(id._replace(step=""))]
         if steps and name == "scancel":
-            self.state.step_signals += tuple((int(id.step), number) for id in steps)
+            for id in steps:
+                self.state.signal_step(int(id.step), number)
             if not (ids := [id for id in ids if id not in steps]):
                 return _printing("")
         if ids and name == "scancel" and "--signal" not in options and not any(map(self._is_own, ids)):
