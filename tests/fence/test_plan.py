@@ -1,11 +1,14 @@
 """Which places a fence hides and shows, for given settings."""
 
 import random
+import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from towline.embedded import describe_local
 from towline.pilot.fence.plan import UNSEEN, Access, make_users_folders, plan_for
+from towline.store.server.daemon import open_store
 
 
 @pytest.fixture
@@ -81,3 +84,11 @@ def test_a_job_from_before_the_fence_keeps_the_shared_roots_that_it_may_count_on
     site.config.hidden = [str(written)]
     found = site.access(read, written, read / "results/bob", kept_writable=[str(written)])
     assert found == [Access.READ, Access.WRITE, Access.HIDDEN]
+
+
+async def test_a_folder_that_a_store_has_given_up_stays_closed_while_its_data_is_there(site):
+    config = replace(site.config.stores[0], path=str(old := site.disk / "old store"))
+    await open_store(site.home, config, "store.0@a", suspect=False).close()
+    assert site.access(old / "chunks") == [Access.SEALED]
+    shutil.rmtree(old), old.mkdir()
+    assert site.access(old / "chunks") == [Access.READ]

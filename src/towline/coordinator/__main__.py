@@ -12,6 +12,7 @@ from towline.coordinator.replica import Replica
 from towline.host.daemon import run_daemon
 from towline.host.folder_owner import claim_folder
 from towline.host.home import Home
+from towline.host.private_places import note_data_folder
 from towline.host.tasks import watched
 from towline.net.network import Network
 from towline.net.revocation_push import keep_telling
@@ -41,7 +42,9 @@ async def open_control_store(network: Network, index: int) -> ControlStore:
 
         path.mkdir(mode=0o700, parents=True, exist_ok=True)
         claim_folder(path / "coordinator-owner", str(network.identity))
+        note_data_folder(home, path / "etcd")
         return await open_etcd(home, index)
+    note_data_folder(home, path / "control.sqlite")
     return MirroredStore(SqliteStore(path), network, path / "adopt-records")
 
 

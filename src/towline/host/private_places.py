@@ -1,15 +1,18 @@
 """The places on this host that no user may read or change: Towline's own data, and the account's keys."""
 
 import contextlib
+import hashlib
 import os
 import pwd
 from collections.abc import Iterator
 from pathlib import Path
 from urllib.parse import unquote_to_bytes
 
+from towline.host.disk import replace_file
 from towline.host.home import Home
 from towline.protocol.software import KEYS_PATH
 
+_DATA_NOTES = "data-folders"
 _TOWLINES_IN_A_HOME = (".towline", ".local/state/towline")
 _VARIABLES_THAT_NAME_KEYS = (
     *("SSH_AUTH_SOCK", "KRB5CCNAME", "X509_USER_PROXY", "BEARER_TOKEN_FILE", "XDG_RUNTIME_DIR"),
@@ -36,6 +39,15 @@ def towlines_homes(home: Home) -> list[Home]:
     return [home, *(other for other in others if os.path.exists(other.file))]
 
 
+def note_data_folder(home: Home, sign: Path) -> None:
+    """The folder that holds `sign` stays private while that is there, also once no daemon has it for its `path`."""
+    note = home.path / _DATA_NOTES / hashlib.sha256(bytes(sign)).hexdigest()[:16]
+    with contextlib.suppress(OSError):  # a daemon must start on a full disk too, and its next start makes up for it
+        if not note.exists():
+            note.parent.mkdir(mode=0o700, exist_ok=True)
+            replace_file(note, bytes(sign))
+
+
 def towlines_data(home: Home) -> Iterator[Path]:
     """Of all sites, since one machine or one file system may serve several."""
     paths = [each.path for each in home.deployment.coordinators]
@@ -44,6 +56,10 @@ def towlines_data(home: Home) -> Iterator[Path]:
     ]
     for each in towlines_homes(home):
         yield from (each.credentials, each.path / "logs", *map(each.resolve, paths))
+        for note in each.path.glob(f"{_DATA_NOTES}/[!.]*"):
+            with contextlib.suppress(OSError):
+                if (sign := Path(os.fsdecode(note.read_bytes()))).exists():
+                    yield sign.parent
 
 
 def keys_of_account() -> Iterator[str | Path]:

@@ -9,6 +9,7 @@ from pathlib import Path
 from towline.host.disk import sync_directory
 from towline.host.folder_owner import claim_folder
 from towline.host.home import Home
+from towline.host.private_places import note_data_folder
 from towline.host.sqlite import close_to_others
 from towline.host.tasks import Wakeup, together
 from towline.net.network import Network
@@ -63,6 +64,7 @@ def open_store(home: Home, config: StoreConfig, name: str, suspect: bool) -> Chu
     for directory in created:
         sync_directory(directory.parent)
     prefix = _claim(path, config, name)
+    note_data_folder(home, path / OWNER_MARK)
     for database in (INDEX_FILE, MIRROR_FILE):
         close_to_others(path / database)
     blobs: Blobs
