@@ -8,8 +8,8 @@ and names the table..
 **Cause.** Each branch was credited with all that differed from the spin-up's inputs.
 
 **Fix.** The gatherer reads the listing of the branch's checkpoint, and records in `Write.inherited` how much of an append the parent had
-made. Only the first branch of a parent brings those bytes. Branches of two different branches still each bring the rows of their common
-ancestor.
+made. Only the first branch of a parent brings those bytes. Branches of two different branches
+[needed more](follower-of-cousins-doubles-spin-up-rows.md).
 
 **Other options.** Leaving out the common start of two members' lines would lose rows that both have really written.
 

@@ -108,12 +108,14 @@ static void go_up(struct walk *walk) {
 
 /* The walk stands on a link, whose text is the first `length` bytes of `out`. */
 static long follow_link(struct walk *walk, long length) {
-    if (length >= walk->rest - walk->rest_start) return -ENAMETOOLONG;
+    if (length + 1 >= walk->rest - walk->rest_start) return -ENAMETOOLONG;
     walk->rest = memcpy(walk->rest - length, walk->out, length);
-    if (*walk->rest == '/')
+    if (*walk->rest == '/') {
         move_to(walk, 0);
-    else
+    } else {
         go_up(walk);
+        *--walk->rest = '/'; /* the walk may end before the text, as with "." */
+    }
     return 0;
 }
 

@@ -243,3 +243,26 @@ def test_the_callers_start_time_is_no_variable_of_the_job_that_it_submits(me):
     (me.cwd / "two").write_text("#!/bin/sh\n#PBS -l select=1\nenv | grep -c _JOB_START_TIME; true\n")
     me("wait", one := int(me("submit", "one").stdout))
     assert printed(me, one + 1) == ["0"]
+
+
+def test_a_follower_of_branches_of_branches_gets_each_ancestors_lines_once(me, tmp_path):
+    turn = "until [ -e gate ]; do sleep 0.2; done; cat gate >>table; cat gate; rm gate"
+    scripts(me, model=f"echo spinup | tee -a table; {turn}; {turn}")
+
+    def branch(parent, line, seen):
+        wait_until(lambda: me("checkpoint", parent) and seen in me("logs", parent).stdout, 300)
+        (tmp_path / "gate").write_text(line + "\n")
+        return me("branch", parent, "--file", f"{tmp_path}/gate:gate").stdout.strip()
+
+    def analysis(status=0):
+        scripts(me, analysis=f"#SBATCH -d afterok:{':'.join(ends)}\nsort table")
+        job = me("submit", "analysis").stdout.strip()
+        return me("wait", job, status=status).stderr if status else me("wait", job) and printed(me, job)
+
+    began(me, root := me("submit", "model").stdout.strip())
+    middle = {name: branch(root, name, "spinup") for name in ("east", "west")}
+    ends = [branch(middle[name], name + end, name) for name, end in (("east", "1"), ("west", "1"), ("east", "2"))]
+    me("cancel", root, *middle.values())
+    assert analysis() == ["east", "east1", "east2", "spinup", "west", "west1"]
+    me("remove", *middle.values())
+    assert "which of its lines" in analysis(status=1)

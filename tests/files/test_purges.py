@@ -17,6 +17,7 @@ from towline.protocol.causes import NodeFault
 from towline.protocol.orders import Broken
 
 HOUR_S, DAY_S = 3600, 86400
+REMAKES = [": >grid.nc", ": >grid.nc; mv grid.nc b", "ln -s b grid.nc", "ln ready grid.nc", "mv ready grid.nc"]
 
 
 def unused_for_a_day(top):
@@ -81,7 +82,7 @@ async def test_files_that_have_lain_for_weeks_are_renewed_and_keep_their_other_t
         assert access_times.is_unread(path.stat()) == (read_at_s == long_ago_s)
 
 
-@pytest.mark.parametrize("end", ["cat grid.nc", "cat grid.nc || true"])
+@pytest.mark.parametrize("end", ["cat grid.nc", "cat grid.nc || true", *REMAKES])
 async def test_the_node_and_not_the_program_is_blamed_for_an_input_that_a_purge_took(tmp_path, end):
     (inputs := tmp_path / "inputs").mkdir()
     (inputs / "grid.nc").write_text("grid")
@@ -91,7 +92,8 @@ async def test_the_node_and_not_the_program_is_blamed_for_an_input_that_a_purge_
         await asyncio.to_thread(wait_until, lambda: any(rig.home.path.rglob("ready")))
         next(rig.home.path.rglob("ready")).with_name("grid.nc").unlink()
         cause = (await run.report(Broken)).cause
-        assert isinstance(cause, NodeFault) and "grid.nc was removed from the node's disk" in str(cause)
+        assert isinstance(cause, NodeFault) and " was removed from the node's disk" in str(cause)
+        assert "grid.nc was" in str(cause) or end.startswith("mv")  # a file that is replaced has only a number
 
 
 async def test_software_that_a_purge_took_stops_the_next_cut(job, tmp_path):

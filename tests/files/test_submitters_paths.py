@@ -95,3 +95,12 @@ async def test_tmpdir_can_be_reached_a_name_at_a_time(job):
     a, b = await job.start(2)
     assert await a.shell(f"{sys.executable} walk.py 2>&1") == ""
     assert await b.shell("ls $TMPDIR") == "reached\n"
+
+
+async def test_a_path_may_end_on_a_link_to_its_own_folder(job):
+    (job.inputs / "data").touch(), (job.inputs / "given").symlink_to(".")
+    (process,) = await job.start(1)
+    await process.shell("mkdir sub; touch sub/inner; ln -s ./ sub/made; ln -s given chain")
+    for path, name in (("given", "data"), ("chain/", "data"), ("sub/made", "inner"), ("given/sub/made/.", "inner")):
+        assert name in await process(f"os.listdir('{job.inputs}/{path}')")
+    assert await process.shell(f"cd {job.inputs}/sub/made && pwd -P") == f"{job.inputs}/sub\n"

@@ -94,7 +94,10 @@ async def _read_followed(store: StoreClient, job: Followed, top: bytes) -> Track
     await asyncio.to_thread(tracked.note_puts, job.run.job, put)
     if (point := job.branch_point) and point.sites:
         checkpoint = await _files_of(store.reader(point.sites), point.root)
-        await asyncio.to_thread(tracked.note_branch_point, job.run.job, checkpoint)
+        earlier = [
+            await _files_of(store.reader(each.sites), each.root) if each else None for each in job.earlier_points
+        ]
+        await asyncio.to_thread(tracked.note_branch_points, job.run.job, checkpoint, earlier)
     return tracked
 
 

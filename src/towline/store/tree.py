@@ -29,6 +29,7 @@ MAX_PATH_BYTES = 4095
 MAX_NAME_BYTES = 255
 MAX_LINKS = 40  # that one path may lead through, as in Linux
 SOUGHT_NAME_BYTES, WAS_PUT = 55, 2**62  # see `Tree.sought`
+UNKNOWN_FORK = -1  # in `Write.forks`: that checkpoint is no longer stored
 FORGOTTEN = 0  # as a `Write.job`: several of `Lineage.forgotten`, whose appends have been joined
 _IN_THREAD_FROM_ENTRIES = 500
 
@@ -111,6 +112,7 @@ class Write(msgspec.Struct, array_like=True):
     mode: int = -1  # if an append has changed it. A change of only the mode or the time is an append of no bytes
     is_removal: bool = False
     inherited: tuple[int, int] | None = None  # a branch's append begins with this range of what its parent appended
+    forks: tuple[int, ...] = ()  # how much of that each earlier ancestor had appended, in the order of `parents`
 
     @property
     def is_append(self) -> bool:

@@ -15,6 +15,7 @@ No content is copied. Where two files must be compared, the merge yields them, a
 """
 
 import re
+from collections import ChainMap
 from collections.abc import Collection, Generator, Iterable, Mapping, Sequence
 from typing import TypeVar
 
@@ -24,6 +25,7 @@ from towline.protocol.base import Refusal
 from towline.protocol.queue_job import Received
 from towline.protocol.software import KNOWN_CACHE
 from towline.store.tree import FORGOTTEN, Directory, File, History, Write, is_within, parents_of
+from towline.store.tree_branches import less_shared
 from towline.store.tree_content import extents_within
 from towline.store.tree_history import ANY_SHAPE, Run, Tracked, look_of, mode_after, shape_of
 from towline.store.tree_namespace import Named, shown
@@ -337,21 +339,17 @@ class Merge:
             due = yield from self._due_after_user(path, users, there, theirs, news)
             if not due:
                 return
-        self._grow(path, here, there, theirs, [self._less_inherited(write, mine, had) for write in due])
+        self._grow(path, here, there, theirs, [self._less_inherited(path, write, theirs) for write in due])
 
-    def _less_inherited(self, write: Write, mine: History | None, had: _Had) -> Write:
-        """The branches of one job all begin with its lines, which only the first brings, or that job itself."""
-        parents = self._own.lineage.parents
-        writes = mine.writes if mine and parents else []
-        if not write.inherited:
-            branches = (each for each in writes if parents.get(each.job, [])[-1:] == [write.job])
-            held = max((each.inherited[1] for each in branches if each.inherited), default=0)
-            return replace(write, start=min(write.end, write.start + held))
-        (start, end), parent = write.inherited, self._other.lineage.parents.get(write.job, [])[-1:]
-        siblings = (each for each in writes if parents.get(each.job, [])[-1:] == parent)
-        held = min(end, max([start, *(each.inherited[1] for each in siblings if each.inherited)]))
-        held = end if any(map(had.has, parent)) else held
-        return replace(write, start=min(write.end, write.start + held - start), inherited=(held, end))
+    def _less_inherited(self, path: bytes, write: Write, theirs: History) -> Write:
+        ours, mine = self._own.lineage.parents, self._own.history.get(path)
+        if not (ours or write.inherited):
+            return write
+        parents = ChainMap(self._other.lineage.parents, ours)
+        rest, is_certain = less_shared(write, mine.writes if mine else [], self._ours.at(path).has, parents)
+        if not (is_certain or theirs.is_log):
+            raise self._in_doubt(path, write, "which of its lines are those of a job that it stems from")
+        return rest
 
     def _due_after_user(
         self, path: bytes, users: File, there: File, theirs: History, news: list[Write]

@@ -17,7 +17,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from towline.protocol.queue_job import Received
-from towline.store.tree import FORGOTTEN, File, History, Lineage, Symlink, Tree, Write
+from towline.store.tree import FORGOTTEN, UNKNOWN_FORK, File, History, Lineage, Symlink, Tree, Write
 from towline.store.tree_namespace import Named, Namespace
 
 SPARE_WRITES = 1000  # that are kept though they could be forgotten, besides one for each entry
@@ -52,6 +52,12 @@ def look_of(entry: Named | None) -> object:
 def shape_of(path: bytes) -> bytes:
     """The files that each leg makes and the next removes mostly differ only in their numbers."""
     return re.sub(rb"[0-9]+", b"0", path)
+
+
+def _fork_of(files: Mapping[bytes, Named] | None, path: bytes, start: int, most: int) -> int:
+    if files is None:
+        return UNKNOWN_FORK
+    return min(max(entry.size_bytes - start, 0), most) if isinstance(entry := files.get(path), File) else 0
 
 
 class Tracked:
@@ -111,13 +117,16 @@ class Tracked:
         laid = {os.path.join(self.files.directory, path): (job, time_ns) for path, time_ns in put.items()}
         self.lineage.put = {path: each for path, each in (self.lineage.put | laid).items() if path in self.history}
 
-    def note_branch_point(self, job: int, checkpoint: Tree) -> None:
-        """Records how much of each of that job's appends its parent had made."""
+    def note_branch_points(self, job: int, checkpoint: Tree, earlier_ones: Sequence[Tree | None]) -> None:
+        """Records how much of each of that job's appends its parent had made, and each ancestor before that one."""
+        earlier_files = [Namespace(each).entries if each else None for each in earlier_ones]
         for path, entry in Namespace(checkpoint).entries.items():
             if isinstance(entry, File) and (history := self.history.get(path)):
                 *earlier, write = history.writes
                 if write.job == job and 0 <= write.start < entry.size_bytes <= write.end:
-                    write = replace(write, inherited=(0, entry.size_bytes - write.start))
+                    inherited = entry.size_bytes - write.start
+                    forks = (_fork_of(files, path, write.start, inherited) for files in earlier_files)
+                    write = replace(write, inherited=(0, inherited), forks=tuple(forks))
                     self.history[path] = replace(history, writes=[*earlier, write])
 
     def _credit_given(self, run: Run, inputs: Tree) -> None:

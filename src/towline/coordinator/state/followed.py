@@ -162,6 +162,7 @@ def _one_try(context: Context, replication: Replication, job: Job, taker: JobSpe
     followed = Followed(run, replication.stored(spec.inputs), result, directory, is_named)
     if job.branch_point:
         followed.branch_point = replication.stored(job.branch_point.checkpoint.root)
+        followed.earlier_points = tuple(_branch_point_of(context, replication, name) for name in parents[1:])
     if queue := spec.queue:
         id, user = known_id(spec, job.id, job.level), user_of(spec.env)
         names = (file_name(each, spec, queue, id, user) for each in dict.fromkeys((queue.output, queue.error)) if each)
@@ -169,6 +170,12 @@ def _one_try(context: Context, replication: Replication, job: Job, taker: JobSpe
         if queue.follows and queue.beside is None:
             _add_earlier_releases_chain(context, replication, spec, followed)
     return followed
+
+
+def _branch_point_of(context: Context, replication: Replication, name: JobId) -> Stored | None:
+    point = job.branch_point if (job := context.tables.jobs.get(name)) else None
+    stored = point and replication.stored(point.checkpoint.root)
+    return stored if stored and stored.sites else None
 
 
 def _add_earlier_releases_chain(context: Context, replication: Replication, spec: JobSpec, followed: Followed) -> None:

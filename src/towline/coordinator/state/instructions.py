@@ -93,6 +93,7 @@ class Followed:
     is_named: bool = True  # otherwise it is a side job
     first: Stored | None = None  # see `Tracked.after`. It has no sites if that job is removed
     branch_point: Stored | None = None  # the checkpoint that it was branched from
+    earlier_points: tuple[Stored | None, ...] = ()  # those of the branches that it stems from, if they are still stored
     tries: "tuple[Followed, ...]" = ()  # the jobs that it is a rerun of, if their files are still stored
 
 

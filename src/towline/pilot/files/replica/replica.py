@@ -141,6 +141,7 @@ class Replica:
         written: dict[int, bool] = {}
         for change in changes:
             if not isinstance(change, (Wrote, Resized, Touched)):
+                self._check_name_was_free(change)
                 self.cleared.note_change(change)
                 self._change_names(change, show=show)
                 self.outbox.append(change)
@@ -152,6 +153,14 @@ class Replica:
                 self._adopt(change)
         for file_id, appended in written.items():
             self.on_written(file_id, appended)
+
+    def _check_name_was_free(self, change: NameChange) -> None:
+        """If the model has a name that a process could make, its file had gone from the disk."""
+        if isinstance(change, (Created, Linked)):
+            holder = self.model.inodes[change.parent].children.get(change.name)
+            if holder is not None and self.is_laid(holder):
+                self.fault = self.blame_removal(self.model.path(change.parent, change.name))
+                raise self.fault
 
     def _adopt(self, change: ContentChange) -> None:
         """Records a change of this node's. It is later than all changes in the model, whatever the clock said."""
