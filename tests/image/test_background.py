@@ -150,3 +150,11 @@ async def test_a_ranks_watchdog_takes_no_action_when_its_tail_is_ended(rig):
     spec = await rig.spec(1, "bash", "-c", script, after="cat copy; echo rest*", linger_s=60)
     exited = await rig.launch(spec, await rig.add_nodes("a")).report(Exited)
     assert (exited.failure, await rig.printed(exited)) == (None, "1\n2\n3\nrestart\n")
+
+
+async def test_but_a_filter_may_act_on_the_end_that_timeout_would_bring(rig):
+    summarise = "{ while read line; do last=$line; done; echo $last >summary; }"
+    script = f"touch log; timeout 999 tail -n +1 -f log | {summarise} & seq 3 >>log"
+    spec = await rig.spec(1, "bash", "-c", script, after="cat summary", linger_s=60)
+    exited = await rig.launch(spec, await rig.add_nodes("a")).report(Exited)
+    assert (exited.failure, await rig.printed(exited)) == (None, "3\n")

@@ -23,7 +23,7 @@ from typing import NamedTuple
 from towline.batch.shells import shell_among
 from towline.pilot.image.leftovers import POLL_S, let_catch_up, names_of, waits_on_pipe
 from towline.pilot.image.records import SavedFilters
-from towline.pilot.image.standard_tools import is_behind, is_idle_tool, is_tail, opens_files_for_last_lines
+from towline.pilot.image.standard_tools import is_behind, is_idle_tool, is_tail, is_timed, opens_files_for_last_lines
 from towline.pilot.process import procfs
 from towline.pilot.process.disarmed import disarm
 
@@ -132,7 +132,8 @@ class Filters:
         """For a rank whose other leftovers are waited for, and so are not killed. Returns the tools' names."""
         await let_catch_up(self._find())
         names = names_of(tools := list(filter(is_idle_tool, self._find())))
-        if (pipes := self._pipes_behind(filter(is_tail, tools))) or self._held:
+        endless = [pid for pid in tools if is_tail(pid) and not is_timed(pid)]  # `mpiexec` would see the others end
+        if (pipes := self._pipes_behind(endless)) or self._held:
             await self._end_writers(tools, pipes, lambda _: False, outlasts_cuts=False)
         else:
             _kill(tools)

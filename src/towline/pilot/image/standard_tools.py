@@ -24,6 +24,7 @@ _HELP_TEXTS = {
 }
 _NO_FILE = re.compile(rb"-|\+?[\d.]+$")  # an option of `tail`, or its number
 _WRITE_CALL = b"1 "
+_PARENT_FIELD = 4  # of /proc/PID/stat
 _AWK_MAY_ACT_AT_END = re.compile(rb"\b(END|getline)\b|^-f|^(-W *)?e(xec)?$")
 _BY_NAME = re.compile(rb"-\w*F|--retry|--follow=n")
 
@@ -83,6 +84,13 @@ def is_idle_tool(pid: int) -> bool:
 def is_tail(pid: int) -> bool:
     with contextlib.suppress(OSError):
         return _tool_of(pid) == b"tail"
+    return False
+
+
+def is_timed(pid: int) -> bool:
+    """Whether its parent is a `timeout`, which would end it."""
+    with contextlib.suppress(OSError):
+        return _tool_of(int(procfs.stat(pid).field(_PARENT_FIELD))) == b"timeout"
     return False
 
 
