@@ -1,4 +1,4 @@
-# A login script that a job submits silently misses what a library of the profile's program makes of one computed value of a variable
+# A login script that a job submits silently misses what the profile's program makes of one computed value of a variable that it never names
 
 **Open.** `tests/known_issues/cases/profiles-library-reads-a-variable/` shows it.
 
@@ -6,12 +6,24 @@ Kind: wrong answer
 Rank: 3
 Area: Queue
 Promise: docs/batch-scripts.md: "A `#!/bin/bash -l` script gets what your profile makes of them."
-Trigger: The profile runs a program that does not name the variable itself. An installed library reads it, or a command in `/usr/bin`, or the name is computed. Only one value matters, and no script spells it out.
+Trigger: The profile runs a program that searches all its variables for a value. Or a library reads a variable that only a tool such as `module` changes in the job. Only one value matters, and no script spells it out.
 Expected: The profile's result, or a job that fails and names the variable.
 Got: The usual result, and the job completes.
-Cause: This is what is left after [reading the profile's programs](profiles-program-reads-a-variable.md), which has the attempt. Only running the profile at the call would be exact. One chain with Environment Modules differs for the same reason: a real login loads `tides/1` again beside `tides/2`, if they declare no conflict, and `module swap` then unsets a variable of both. Here it keeps the value of `tides/2`.
-Repeats: 1 of 1
+Cause: Nothing shows which variable such a program looks at. Only running the profile at the call would be exact. One chain with Environment Modules differs for the same reason: a real login loads `tides/1` again beside `tides/2`, if they declare no conflict, and `module swap` then unsets a variable of both. Here it keeps the value of `tides/2`.
+Repeats: every time
 Control: If the profile itself tests the variable, the call fails the job.
 Avoid: Name the variable in a condition of your profile, or drop the `-l` from the script's first line.
 Made by: no fix
 Found by: a model that fixed the wider bug
+
+**Fixed for libraries, commands in `/usr/bin` and computed names.** `PYTHONPATH=~/lib python3 -m choice` first showed it, since [reading the profile's programs](profiles-program-reads-a-variable.md) had to guess which files they load. The profile now also runs once under `native/profile/watch.c`, which logs each file that a program closes and each name that it gives to `getenv`. A variable that the job's scripts assign counts as read if it was looked up, or if such a file's code looks it up. A call with an untried value then fails the job, and names the variable. Python's own modules, and what `module`, conda and Spack load, are left out.
+
+| Rejected, by reasoning | Why |
+|---|---|
+| `PYTHONVERBOSE` | It covers one language, and a profile often sends stderr to `/dev/null`. |
+| A `sitecustomize` module | The profile may set `PYTHONPATH` itself. |
+| Counting every variable that a library names | Modules change dozens that large libraries mention, so ordinary chains would be refused. |
+
+**Cost.** One more run of the profile, beside the others, and 65 lines of C. A call is refused if a library names a variable that makes no difference.
+
+**Test.** `test_so_is_one_that_a_library_reads_or_whose_name_is_computed` in `tests/programs/test_profile_trials.py`.

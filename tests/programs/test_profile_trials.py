@@ -271,3 +271,30 @@ def test_values_that_the_scripts_spell_out_are_tried_unless_they_act_together(tm
     profile = learnt(start, tmp_path / "in", "#!/bin/bash -l\nexport ONE=1 TWO=1")
     with pytest.raises(Refusal, match="would now make of ONE"):
         after_profile(profile, None, {"ONE": "1", "TWO": "1"}, "")
+
+
+LIBRARIES = {
+    "named": "os.environ.get('MODE')",
+    "computed": "next(os.getenv(key.upper()) for key in ['mode'])",
+    "other": "os.environ.get('OTHER')",
+}
+
+
+@pytest.mark.parametrize(
+    ("command", "is_refused"),
+    [
+        ("python3 -m named", True),
+        ("python3 -B -c 'import computed' 2>/dev/null", True),
+        ("~/built", True),
+        ("python3 -c 'import other, json, logging, argparse'; date; id; grep -r MODE ~/lib/none", False),
+    ],
+)
+def test_so_is_one_that_a_library_reads_or_whose_name_is_computed(tmp_path, command, is_refused):
+    (tmp_path / "lib").mkdir()
+    for name, value in LIBRARIES.items():
+        (tmp_path / f"lib/{name}.py").write_text(f"import os\nexit({value} != 'fast')")
+    source = 'char n[] = "NODE"; int main(void) { n[0]--; char *mode = getenv(n); return !mode || *mode != 102; }'
+    subprocess.run(["cc", "-xc", "-", "-include", "stdlib.h", "-o", tmp_path / "built"], input=source, text=True)
+    text = f"export PYTHONPATH=~/lib OUT=more; {command} && OUT=less"
+    expected = ("refused", "less") if is_refused else ("more", "more")
+    assert both(tmp_path, text, "export MODE=$1", {"MODE": "fast"}) == expected

@@ -9,13 +9,15 @@ from pathlib import Path
 
 from towline.host.elf import is_elf
 from towline.programs.profile_reads import Reads
+from towline.programs.profile_watch import uses_in_login
 from towline.programs.shell_text import read_script
 
 _INTERPRETER = r"(?:(?:ba|da|k|z|t?c|tcl)?sh|python|perl|ruby|lua|node|Rscript|julia|[gm]?awk|make|envsubst)[\d.]*"
 _RUNS_CODE = re.compile(rf"(?<![\w.-]){_INTERPRETER}[ \t].*")
 _INLINE = re.compile(rf"(?<![\w.-]){_INTERPRETER} [^\n']*?(?:'([^']*)'|<<-? *['\"\\]?(\w+)(?s:(.*?))\n\s*\2\b)")
 # The trials cover what the system's own commands and the tools that set software up do.
-_KNOWN = re.compile(rf"(/usr)?/s?bin/[^/]+|.*/(lmod/.*|modulecmd[^/]*|conda|(micro)?mamba|spack|{_INTERPRETER})")
+_TOOL = re.compile(r"(.*/)?(lmod/.*|modulecmd[^/]*|conda|(micro)?mamba|spack)")
+_KNOWN = re.compile(rf"(/usr)?/s?bin/[^/]+|{_TOOL.pattern}|.*/{_INTERPRETER}")
 _COMMENT = re.compile(r"(?m)^[ \t]*#.*")
 _NOT_RUN = re.compile(r"(?m)^[ \t+]*(#|alias ).*")
 _TRACED = re.compile(r"(?m)^\++ (?!'?\[|(?:test|export|local|declare|case|for) |\w+=(?:'.*'|\S*)$).*")
@@ -23,6 +25,11 @@ _VARIABLE = re.compile(r"\$\{?[?#]?([A-Za-z_]\w*)\}?")
 _LOOKUP = re.compile(r"""(?i)\b(?:(?:get)?env|environ(?:\.get)?)(?: *[(\[{] *["']?|\.| (?=\w+\]))(\w+)""")
 _STRING = re.compile(rb"(?<!\w)([A-Za-z_]\w{1,80}+)\0")
 _OF_ANY_BINARY = re.compile(r"TMPDIR|TE?MP|TZ|LANG|LC_\w+|OMP_\w+")  # its runtime library names these
+_OF_ANY_PROGRAM = re.compile(rf"{_OF_ANY_BINARY.pattern}|HOME|USER|PWD|TERM|COLUMNS|LINES|(PYTHON|PERL|LUA_|TCL)\w*")
+_NO_LIBRARY = re.compile(r"/(proc|sys|dev)/.*|.*/lib(64)?/python3[\d.]*/(?!site-packages|dist-packages).*")
+_COMPUTED_LOOKUP = re.compile(r"""(?i)\b(?:getenv|environ(?:\.get)?) *[(\[] *(?!["']\w+["'] *[]),])|\bENV[{\[]"?\$""")
+_IN_SHELL = re.compile(r"#!.*\b(ba|da|k|z|t?c)?sh\b")
+_SET_OUTRIGHT = re.compile(r"\b(\w+)=(?![^\n;]*\b\1\b)")
 _MOST_BYTES = 64 << 20
 
 
@@ -50,6 +57,27 @@ def read_by_programs(shell: str, reads: Reads, env: Mapping[str, str], assigned:
     for code in codes:
         names.update(_VARIABLE.findall(code), _LOOKUP.findall(code), set(re.findall(r"\w+", code)) & set(assigned))
     return names
+
+
+def read_by_libraries(shell: str, start: Mapping[str, str], assigned: Collection[str]) -> set[str]:
+    """Those of the `assigned` that its programs look up as it runs, or that the code which they load then does."""
+    uses = [use for use in uses_in_login(shell, start) if not any(map(_TOOL.fullmatch, use.command))]
+    names = {use.variable for use in uses}
+    for path in {use.file for use in uses if os.path.isfile(use.file) and not _NO_LIBRARY.fullmatch(use.file)}:
+        with contextlib.suppress(OSError):
+            if "\0" not in (text := read_script(Path(path))):
+                names.update(_named_in(text, assigned))
+    return {name for name in assigned if name in names and not _OF_ANY_PROGRAM.fullmatch(name)}
+
+
+def _named_in(library: str, assigned: Collection[str]) -> Iterator[str]:
+    """Where it computes a name, any counts that its strings can make up."""
+    yield from _LOOKUP.findall(code := _COMMENT.sub("", library))
+    if _IN_SHELL.match(library):
+        yield from set(_VARIABLE.findall(code)) - set(_SET_OUTRIGHT.findall(code))
+    elif _COMPUTED_LOOKUP.search(code):
+        parts = set(re.findall(r"[A-Z\d]+", " ".join(re.findall(r"""["']([\w{}%$]+)["']""", code)).upper()))
+        yield from (name for name in assigned if parts.issuperset(name.split("_")))
 
 
 def _programs_in(code: str, env: Mapping[str, str], folder: str) -> Iterator[str]:

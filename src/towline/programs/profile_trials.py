@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from towline.batch.login_profile import UNLOADS_MODULES
 from towline.batch.shells import interpreter_of, is_login, shell_among
 from towline.programs.login import after_login, of_a_new_login
-from towline.programs.profile_programs import read_by_programs
+from towline.programs.profile_programs import read_by_libraries, read_by_programs
 from towline.programs.profile_reads import reads_of_profile
 from towline.protocol.base import Refusal
 from towline.protocol.login_profile import BACK, FRONT, WHOLE, Outcome, Profile, Trials, Variables
@@ -62,12 +62,13 @@ def learn_profile(
     with ThreadPoolExecutor(_AT_ONCE) as pool:
         fresh = pool.submit(of_a_new_login, shell)
         tracing = pool.submit(reads_of_profile, shell, start, assigned)
+        watching = pool.submit(read_by_libraries, shell, start, assigned)
         usual, again, after_a_login = pool.map(after_login, [shell] * 3, (start, start, login))
         bench = _Bench(shell, start, usual, _differing(usual, again), sent)
         own = fresh.result().keys() | _differing(start, usual)
         alone = [*sorted(own.intersection(assigned)), *bench.read_among(sorted(set(assigned) - own))]
         reads = tracing.result()
-        unseen = read_by_programs(shell, reads, usual, assigned)
+        unseen = read_by_programs(shell, reads, usual, assigned) | watching.result()
         unseen = {name for name in unseen if not (_SEARCH_PATH.fullmatch(name) or _STATE_OF_A_TOOL.fullmatch(name))}
         reads.tested |= unseen.intersection(assigned)
         reads.compared |= unseen.intersection(assigned)

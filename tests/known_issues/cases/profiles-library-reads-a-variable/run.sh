@@ -2,7 +2,7 @@
 . "$(dirname "$(readlink -f "$0")")/../_lib/scripts_one_machine.sh"
 export HOME=$PWD/account
 mkdir -p "$HOME/lib" job && cd job || give_up "there is no folder"
-echo 'import os; print("less" if os.environ.get("MODE") == "fast" else "more")' > ~/lib/choice.py
+echo 'import os; print("less" if "fast" in os.environ.values() else "more")' > ~/lib/choice.py
 echo 'export OUT=$(PYTHONPATH=~/lib python3 -B -m choice)' > ~/.profile
 is_control && echo '[ "$MODE" = fast ] && true' >> ~/.profile
 cat > job.sh <<'END'

@@ -1,0 +1,4 @@
+TARGETS += $(OUT)/libtowline-profile.so
+
+$(OUT)/libtowline-profile.so: profile/watch.c
+	$(CC) $(CFLAGS) $(SHARED) -o $@ $<
