@@ -15,7 +15,7 @@ Found by a model testing what the fixes left. A script with `--nodes=1 --exclusi
 | Joining all scripts' texts | `N=$(nproc)` in a build script would count as the model's `N`. |
 | Adding cores for every such line | Only the centre knows how many. |
 
-**Cost.** The scripts of a batch job are searched once more, if one of them names a count of cores. [Makefiles and compiled programs](makefile-counts-too-few-cores.md) are not followed.
+**Cost.** The scripts of a batch job are searched once more, if one of them names a count of cores. [Makefiles and compiled programs](makefile-counts-too-few-cores.md) came later.
 
 **Test.** `tests/batch/test_counted_steps.py`, and the last of `tests/end_to_end/test_script_sizes.py`.
 

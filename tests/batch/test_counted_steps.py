@@ -1,8 +1,12 @@
 """A count of a node's cores is followed from script to script."""
 
+import subprocess
+
 import pytest
 
 from towline.batch.counted_steps import counted_among, counted_steps
+from towline.batch.makefiles import as_shell
+from towline.programs.launches import launches_in
 
 
 def fails(job, other, ranks=1):
@@ -62,3 +66,43 @@ def test_a_step_with_no_count_is_not_that_line():
 
 def test_a_product_may_have_the_cores_of_all_nodes():
     assert fails("./other", "C=$(nproc)\nmpiexec -n $((C * SLURM_NNODES)) ./model", ranks=4)
+
+
+@pytest.mark.parametrize(
+    ("job", "makefile", "is_counted"),
+    [
+        ("make run", "run:\n\t@mpiexec -n $(SLURM_CPUS_ON_NODE) ./model", True),
+        ("make", "run: ; mpiexec -n $$(nproc) ./model", True),
+        ("make", "RUN = mpiexec -np $(NP)\nNP := $(shell nproc)\nEXE = ./model\nrun:\n\t$(RUN) $(EXE)", True),
+        ("make", "NP ?= ${SLURM_CPUS_ON_NODE}\nrun:\n\tmpiexec -n $(NP) \\\n\t  ./model", True),
+        ("make NP=$(nproc)", "NP = 1\nrun:\n\tmpiexec -n $(NP) ./model", True),
+        ("export NP=$(nproc); make", "run:\n\tmpiexec -n $(NP) ./model", True),
+        ("make", "include rules.mk\nrun:\n\tmpiexec -n $(CORES) ./model", True),
+        ("make NP=1", "NP := $(shell nproc)\nrun:\n\tmpiexec -n $(NP) ./model", False),
+        ("export NP=$SLURM_NNODES; make", "NP ?= $(shell nproc)\nrun:\n\tmpiexec -n $(NP) ./model", False),
+        ("make -j $(nproc)", "NP = 1\nrun:\n\tmpiexec -n $(NP) ./model", False),
+        ("make", "run:\n\tmpiexec -n 1 ./model\ncheck:\n\tmpiexec -n $(shell nproc) ./check", False),
+        ("make", "ifdef CI\nNP = 1\nelse\nNP = $(shell nproc)\nendif\nrun:\n\tmpiexec -n $(NP) ./model", False),
+    ],
+)
+def test_a_count_is_followed_through_a_makefile(job, makefile, is_counted):
+    recipes = {"/a/Makefile": as_shell(makefile, job), "/a/rules.mk": as_shell("CORES != nproc")}
+    steps = counted_steps({"/a/job": job}, (), recipes, has_tasks=False)
+    assert bool(counted_among(steps, ["mpiexec", "-np", "1", "./model"], 1, cores=[1])) == is_counted
+
+
+@pytest.mark.parametrize(
+    ("line", "variable", "job", "is_counted"),
+    [
+        ("mpiexec -n %s ./model", "SLURM_CPUS_ON_NODE", "./driver", True),
+        ("mpiexec -n $SLURM_CPUS_ON_NODE ./model%s", "OPTIONS", "./driver", True),
+        ("mpiexec -n %s ./model", "SLURM_NNODES", "./driver", False),
+        ("mpiexec -n %s", "SLURM_CPUS_ON_NODE", "./driver --check; mpiexec -n $SLURM_NNODES ./model", False),
+    ],
+)
+def test_and_into_a_compiled_program(tmp_path, line, variable, job, is_counted):
+    source = f'int main() {{ char line[99]; sprintf(line, "{line}", getenv("{variable}")); return system(line); }}'
+    source = f"#include <stdio.h>\n#include <stdlib.h>\n{source}"
+    subprocess.run(["cc", "-xc", "-", "-o", driver := tmp_path / "driver"], input=source, text=True, check=True)
+    steps = counted_steps({"/a/job": job}, binaries={str(driver): launches_in(driver)}, has_tasks=False)
+    assert bool(counted_among(steps, ["mpiexec", "-n", "1", "./model"], 1, cores=[1])) == is_counted

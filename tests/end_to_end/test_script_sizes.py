@@ -86,3 +86,10 @@ def test_a_called_script_cannot_count_a_whole_nodes_cores_in_any_leg(me):  # noq
         failed = me("run", script, status=1)
         assert failed.stdout == "a\n" and "slots with -n" in failed.stderr
     assert me("run", "-n", 2, "whole.slurm").stdout == "a\nb\nb\n"
+
+
+def test_nor_can_a_makefile_though_other_steps_run_beside_its_unused_target(me):  # noqa: F811
+    write(me, "all: ; @echo built\nrun: ; @mpiexec -n $(SLURM_CPUS_ON_NODE) $(EXE)", "Makefile")
+    write(me, "#!/bin/sh\n#SBATCH -N 1 --exclusive\nmake; mpiexec -n $SLURM_NNODES echo a; make run EXE=true")
+    failed = me("run", "job.slurm", status=1)
+    assert failed.stdout == "built\na\n" and "Makefile ran `mpiexec -n 1 true`" in failed.stderr

@@ -50,6 +50,13 @@ def test_a_command_that_a_program_gives_to_a_shell_is_the_submitters(run, top):
     assert run("--", "./model", prefix=with_own_build(top, RARE)) == "mine\n"
 
 
+def test_so_is_one_that_a_makefile_or_an_awk_program_runs(run, top):
+    write(top, {"in/build": "include parts/rules", "in/parts/rules": "TOOL = mcookie\nall:\n\t@$(TOOL) -v"})
+    assert run("--", "make", "-f", "build", prefix=with_own_build(top, RARE)) == "mine\n"
+    write(top, {"in/program": 'BEGIN { system("mcookie -v") }'})
+    assert run("--", "awk", "-f", "program", prefix=with_own_build(top, RARE)) == "mine\n"
+
+
 def test_any_other_command_must_be_the_submitters_build_and_both_remedies_work(run, top):
     write(top, {"in/name": "mcookie"})
     assert len(run(*UNNAMED)) == 33

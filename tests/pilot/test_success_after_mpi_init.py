@@ -297,9 +297,8 @@ async def test_a_leg_is_judged_by_its_log_as_that_was_at_its_end(rig, serial, qu
     await assert_only_the_model_decides(rig, serial, IN_LOG, [loop(">leg.$i", "cat leg.* >log")], **options)
 
 
-async def test_later_commands_do_not_crowd_the_legs_out(rig, serial, monkeypatch):
-    monkeypatch.setattr("towline.pilot.node.script_runs._MOST_RUNS", 16)
-    script = "SAYS='NORMAL END' ./serial 1; SAYS=WORDS ./serial 2; for i in $(seq 20); do uname; done"
+async def test_later_commands_do_not_crowd_the_legs_out(rig, serial):
+    script = "SAYS='NORMAL END' ./serial 1; SAYS=WORDS ./serial 2; for i in $(seq 260); do uname; done"
     await assert_only_the_model_decides(rig, serial, PRINTED, [script], batch=True)
 
 

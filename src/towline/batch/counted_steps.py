@@ -9,6 +9,7 @@ import os
 import re
 from collections.abc import Collection, Iterator, Mapping, Sequence
 
+from towline.batch.makefiles import MAKE
 from towline.batch.script_branches import unconditional, without_unused_fallbacks
 from towline.batch.script_steps import WORD, assignments_in, code_of, counts_cores, variables_with_cores
 from towline.protocol.queue_commands import LAUNCHER
@@ -27,23 +28,37 @@ _PYTHONS_ASSIGNMENT = re.compile(r"(?m)^\s*(\w+) *=(.*)")
 _MOST_BYTES, _BYTES_PER_READING = 1 << 20, 1000
 
 
-def counted_steps(scripts: Mapping[str, str], given: Collection[str] = (), *, has_tasks: bool) -> list[CountedStep]:
-    """Takes the texts by their paths, and the names of the variables that the job starts with."""
+def counted_steps(
+    scripts: Mapping[str, str],
+    given: Collection[str] = (),
+    recipes: Mapping[str, str] = {},
+    binaries: Mapping[str, str] = {},
+    *,
+    has_tasks: bool,
+) -> list[CountedStep]:
+    """Takes the texts by their paths, and the names of the variables that the job starts with.
+
+    The `recipes` of Makefiles, and the lines in `binaries`, come as shell code.
+    """
     counts = frozenset(variables_with_cores(has_tasks=has_tasks))
+    scripts = {**scripts, **recipes, **{path: lines for path, lines in binaries.items() if lines}}
     if not any(counts_cores(text, counts) for text in scripts.values()):
         return []
-    search = _Search(scripts, has_tasks)
+    search = _Search(scripts, recipes, has_tasks)
     overrides = {name for code in search.codes.values() for name in _overrides_in(code, counts)}
-    for path in scripts:
+    for path in (path for path in scripts if path not in recipes):
         if not any(os.path.basename(path) in code for other, code in search.codes.items() if other != path):
             search.read(path, counts, (), overrides.intersection(given))
     for path in scripts:
         if all(path != each[0] for each in search.readings):
             search.read(path, counts, (), overrides.intersection(given))
     for step in search.found:
+        step.is_recipe = step.script in map(_name_of, recipes)
         step.spelt_out = sorted({ranks for words, ranks in search.spelt_out if words.issuperset(step.words)})
         step.overrides, step.is_multiplied = sorted(overrides), search.multiplies
-    return [step for step in search.found if (step.words, step.is_srun) not in search.with_unknown_ranks]
+    steps = [step for step in search.found if (step.words, step.is_srun) not in search.with_unknown_ranks]
+    others, guessed = [set(words) for words, _ in search.with_unknown_ranks], set(map(_name_of, binaries))
+    return [step for step in steps if step.script not in guessed or not any(each >= {*step.words} for each in others)]
 
 
 def counted_among(
@@ -65,6 +80,10 @@ def counted_among(
     return next(filter(fits, steps), None) if has_count else None
 
 
+def _name_of(path: str) -> str:
+    return os.fsencode(os.path.basename(path)).decode(errors="replace")
+
+
 def _overrides_in(code: str, counts: frozenset[str]) -> set[str]:
     """The variables for which a count of cores may be only the default."""
     lines = (line for line in code.split("\n") if counts_cores(line, counts))
@@ -72,7 +91,8 @@ def _overrides_in(code: str, counts: frozenset[str]) -> set[str]:
 
 
 class _Search:
-    def __init__(self, scripts: Mapping[str, str], has_tasks: bool) -> None:
+    def __init__(self, scripts: Mapping[str, str], makefiles: Collection[str], has_tasks: bool) -> None:
+        self._makefiles = makefiles
         self.codes, self._has_tasks = {path: code_of(text) for path, text in scripts.items()}, has_tasks
         self._pythons = {p for p, text in scripts.items() if p.endswith(".py") or "python" in text.partition("\n")[0]}
         self._by_name = {os.path.basename(path): path for path in scripts}
@@ -91,7 +111,7 @@ class _Search:
         if (reading := (path, inherited, arguments)) in self.readings or self._read_bytes > _MOST_BYTES:
             return
         self.readings.add(reading)
-        name = os.fsencode(os.path.basename(path)).decode(errors="replace")
+        name = _name_of(path)
         numbers = [int(each) for each in arguments if each.isdecimal()]
         if path in self._pythons:
             return self._read_python(name, self.codes[path], set(inherited), numbers, others)
@@ -101,6 +121,8 @@ class _Search:
         counts, commands = self._read_shell(name, _with_arguments(code, arguments), inherited, numbers)
         for words in commands:
             for at, word in enumerate(words if words[0] not in ("sbatch", "qsub", "echo", "cp", "chmod") else ()):
+                for makefile in self._makefiles if MAKE.fullmatch(os.path.basename(word)) else ():
+                    self.read(makefile, counts, (), {variable for variable, _ in assignments_in(code)} - counts)
                 if not ((called := self._script_named(word)) or word in functions):
                     continue
                 given = tuple(

@@ -14,7 +14,7 @@ from towline.programs.machine import SETS_IDS, Machine
 from towline.programs.mpi import Evidence
 from towline.programs.python import Python, modules_in
 from towline.programs.shell_text import ShellReader, read_script, words_in
-from towline.programs.spare_commands import STANDARD_COMMANDS
+from towline.programs.spare_commands import STANDARD_COMMANDS, commands_in_code
 from towline.protocol.base import Refusal
 from towline.protocol.software import SITES_COMMAND, SYSTEM_PATH
 
@@ -53,6 +53,9 @@ class Commands:
         if self._bundle.scope.own_system or not path or not SYSTEM_PATH.match(str(path)):
             self._bundle.add_named_in(expanded)
         self.add_words(words_in([*lines, expanded]))
+
+    def is_named(self, *names: str) -> bool:
+        return any(os.path.basename(word) in names for word in (*self._names, *self._carried))
 
     def add_found_by_scripts(self) -> None:
         """Adds what the scripts source, and the commands in the folders that they put on PATH."""
@@ -126,8 +129,17 @@ class Commands:
         bundle, machine = self._bundle, self._machine
         for real, parts in machine.standard_commands(bundle.library_path).items():
             bundle.add_spare(() if bundle.is_sites(real) else parts)
-        words = {word for program in programs for word in machine.commands_in(program)} - set(STANDARD_COMMANDS)
-        for path in (Path(found).absolute() for found in map(self.which, sorted(words)) if found):
+        self._add_spare_words({word for program in programs for word in machine.commands_in(program)})
+
+    def add_spare_from(self, codes: Iterable[str]) -> None:
+        """Adds the commands of shell code of which only a part may run."""
+        self._add_spare_words({word for code in codes for word in commands_in_code(code)})
+
+    def _add_spare_words(self, words: set[str]) -> None:
+        bundle, machine = self._bundle, self._machine
+        for path in (
+            Path(found).absolute() for found in map(self.which, sorted(words - {*STANDARD_COMMANDS})) if found
+        ):
             with contextlib.suppress(Refusal, OSError):
                 if is_elf(path) and not bundle.is_sites(path) and not path.stat().st_mode & SETS_IDS:
                     bundle.add_spare_command(path, machine.binary(path, bundle.library_path))

@@ -19,6 +19,7 @@ import msgspec
 from towline.batch.counted_steps import counted_steps
 from towline.batch.variables import WITHOUT_VALUE
 from towline.host.elf import ELF_MAGIC, is_elf
+from towline.programs.launches import launches_in
 from towline.programs.login import of_a_new_login
 from towline.programs.profile_trials import learn_profile, login_shells_in
 from towline.programs.queue_names import QueueNames
@@ -219,6 +220,7 @@ class Shell:
         self.withheld_stdin = ""
         self.submits = False  # the job is seen to name `sbatch` or `qsub`
         self.code: set[Path] = set()  # the binaries and scripts that it is seen to run
+        self.recipes: dict[Path, str] = {}  # the Makefiles that it may use, as shell code
         self.given: Collection[str] = ()  # the names of `--env`
         self._kept = self._of_the_queue = self._of_two_arrays = frozenset[str]()
         self._queue_names = QueueNames(frozenset())
@@ -292,8 +294,10 @@ class Shell:
     @functools.cached_property
     def _counted_steps(self) -> dict[str, list[CountedStep]]:
         scripts = {str(path): read_script(path) for path in sorted(self.code) if self.is_batch and not is_elf(path)}
-        given = [*self.env, *self.given]
-        found = {size: counted_steps(scripts, given, has_tasks=size != "open") for size in ("open", "cores open")}
+        recipes = {str(path): code for path, code in self.recipes.items() if self.is_batch}
+        binaries = {str(path): launches_in(path) for path in sorted(self.code) if self.is_batch and is_elf(path)}
+        search = functools.partial(counted_steps, scripts, [*self.env, *self.given], recipes, binaries)
+        found = {size: search(has_tasks=size != "open") for size in ("open", "cores open")}
         return {size: steps for size, steps in found.items() if steps}
 
     def settings(self, *, with_paths: bool) -> bytes:

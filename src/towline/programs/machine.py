@@ -13,6 +13,7 @@ from towline.host.elf import is_elf
 from towline.programs.elf import LIBRARY_NAME, Binary, LibraryPath, examine
 from towline.programs.environment import Shell
 from towline.programs.installation import Installations
+from towline.programs.makefiles import makefiles_in
 from towline.programs.module_system import ModuleSystem
 from towline.programs.mpi import refuse_other_mpichs
 from towline.programs.parts import Part
@@ -38,6 +39,7 @@ class Machine:
         self.text_commands = functools.cache(self._find_text_commands)
         self.standard_commands = functools.cache(self._find_standard_commands)
         self.commands_in = functools.cache(commands_in_binary)
+        self.makefiles_in = functools.cache(makefiles_in)
         self.perl_path = functools.cache(_perl_path)
         self.binaries_in = functools.cache(_binaries_in)
         self._checked: set[tuple[object, ...]] = set()

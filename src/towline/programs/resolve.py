@@ -4,15 +4,17 @@ import contextlib
 import functools
 import os
 import re
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 
+from towline.batch.makefiles import as_shell
 from towline.host.elf import Loaded, is_elf
 from towline.programs.batch_script import ScriptStart, command_of, find_script, has_directives
 from towline.programs.bundle import Bundle
 from towline.programs.commands import Commands
 from towline.programs.elf import Binary, follow_needs, is_static, linkage
 from towline.programs.machine import Machine
+from towline.programs.makefiles import read_makefiles
 from towline.programs.modules import ModuleCalls, sets_up_modules
 from towline.programs.mpi import Evidence, has_mpi_inside, spelt_out_in
 from towline.programs.own_modules import own_imports
@@ -32,6 +34,8 @@ _GIVEN_TO_A_SHELL = re.compile(
     rf"{COMMAND_START}(?:[\w./-]*/)?(?:{SHELL}|perl)(?:[ \t]+-[\w-]+)*[ \t]+<?[ \t]*[\"']?([\w.+/-]{{1,255}})",
     re.MULTILINE,
 )
+_AWK_PROGRAM = re.compile(r"""awk\b.{0,200}? -f *["']?([\w./+-]+)""")
+_RUN_BY_AWK = re.compile(r'(?:system *\(|\||=) *"([^"\n]+)"|"([^"\n]+)" *\|')
 _OTHER_LANGUAGE = re.compile(r"#!.*\b(python|pypy|perl|ruby|julia|Rscript|[gm]?awk)")
 _LAUNCH_LINE = re.compile(rf"^[ \t]*(?:exec +|time +)?(?:[^\s#=]*/)?({_LAUNCHERS})[ \t]", re.MULTILINE)
 
@@ -179,6 +183,8 @@ class Resolver:
             with contextlib.suppress(Refusal):
                 self._commands.add(str(path))
         self._add_sourced()
+        recipes = self._recipes()
+        self._machine.shell.recipes |= recipes
         may_matter = bundle.scope.elsewhere or not any(binary.uses_mpi for binary in self._programs)
         for path in self._machine.binaries_in(self._directory) if may_matter else ():
             if path in self._started and self._real(path) in self.code:
@@ -203,12 +209,33 @@ class Resolver:
                 bundle.add_file(path)
                 bundle.add_needs(binary.libraries)
             self._commands.add_spare(Path(binary.own.path) for binary in self._programs)
+            self._commands.add_spare_from([*recipes.values(), *self._run_by_awk()])
         if bundle.add_fonts():
             self._commands.add("fc-list")  # matplotlib runs it to find the fonts
         mpi, preloads = bundle.add_mpi(), bundle.add_preloads()
         for binary in self._programs:
             self._machine.check_start(binary, mpi, preloads)
         return mpi
+
+    def _recipes(self) -> dict[Path, str]:
+        """If the job runs `make`, its Makefiles as shell code."""
+        if not self._commands.is_named("make", "gmake"):
+            return {}
+        callers = self._all_code()
+        makefiles = read_makefiles(self._machine.makefiles_in(self._directory), self._directory, callers)
+        return {path: as_shell(text, callers) for path, text in makefiles.items()}
+
+    def _run_by_awk(self) -> Iterator[str]:
+        for name in _AWK_PROGRAM.findall(self._all_code()) if self._commands.is_named("awk", "gawk", "mawk") else ():
+            with contextlib.suppress(OSError):
+                text = read_script(path) if os.path.isfile(path := self._directory / name) else ""
+                yield from map("".join, _RUN_BY_AWK.findall(text))
+
+    def _all_code(self) -> str:
+        """The job's commands and scripts."""
+        command = " ".join([*(path.name for path in self._started), *self._command_lines])
+        scripts = (read_script(path) for path in sorted(self.code) if not is_elf(path))
+        return "\n".join(code_lines("\n".join([command, *scripts])))
 
     @functools.cached_property
     def _is_spelt_out(self) -> Callable[[Path], bool]:

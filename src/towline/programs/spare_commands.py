@@ -29,16 +29,31 @@ _STARTS_COMMANDS = re.compile(
 )
 _SYMBOLS_WITHIN_BYTES = 4 << 20  # the loader's table of names comes early in a file
 _FIRST_WORD = re.compile(rb"(?<=[^ -~]|[;|&(`/]) {0,4}([\w.+-]{2,40})(?=[ \0])")
+_IN_CODE = re.compile(
+    r"""(?m)(?:^|[;&|(`]|:-|\b(?:if|then|else|do|time|exec|xargs) )[ \t"']*([\w.+-]{2,40})(?![\w.+/=-])"""
+)
 _NEEDS_MODULES = re.compile(r"(python|perl)[\d.]*")
 _MOST_S = 5.0
 
 
+def starts_commands(binary: Path) -> bool:
+    with open(binary, "rb") as file:
+        return bool(_STARTS_COMMANDS.search(file.read(_SYMBOLS_WITHIN_BYTES)))
+
+
 def commands_in_binary(path: Path) -> list[str]:
     """The words that stand where a command would, in a program that can start commands."""
-    with open(path, "rb") as file:
-        if not _STARTS_COMMANDS.search(file.read(_SYMBOLS_WITHIN_BYTES)):
-            return []
-    words = map(os.fsdecode, set(_FIRST_WORD.findall(b"\0" + constants_of(str(path)))))
+    if not starts_commands(path):
+        return []
+    return _that_may_travel(map(os.fsdecode, set(_FIRST_WORD.findall(b"\0" + constants_of(str(path))))))
+
+
+def commands_in_code(code: str) -> list[str]:
+    """The same for shell code, in which a variable's value may begin with a command too."""
+    return _that_may_travel(set(_IN_CODE.findall(code)))
+
+
+def _that_may_travel(words: Iterable[str]) -> list[str]:
     return sorted(
         word for word in words if not any(k.fullmatch(word) for k in (_NEEDS_MODULES, SITES_COMMAND, MACHINES_COMMAND))
     )

@@ -31,7 +31,7 @@ def holds_private_key(path: str) -> bool:
 def text_inputs(directory: Path) -> Iterator[tuple[Path, bytes]]:
     """Each file with its content, the nearest to the top first, as far as the limits reach."""
     room_bytes = MOST_BYTES
-    for _, path in zip(range(MOST_FILES), _small_files(directory), strict=False):
+    for _, path in zip(range(MOST_FILES), small_files(directory), strict=False):
         try:
             with open(path, "rb") as file:
                 start = file.read(_FIRST_BYTES)
@@ -44,7 +44,7 @@ def text_inputs(directory: Path) -> Iterator[tuple[Path, bytes]]:
             return
 
 
-def _small_files(directory: Path) -> Iterator[str]:
+def small_files(directory: Path) -> Iterator[str]:
     waiting, names = deque([str(directory)]), 0
     while waiting and names < MOST_NAMES:
         sizes = []

@@ -39,6 +39,7 @@ class CountedStep(Record):
     is_multiplied: bool = False  # or else it has at most one node's cores
     overrides: list[str] = []  # variables that may give the number instead
     spelt_out: list[int] = []  # the ranks that a call with those words may have for another reason
+    is_recipe: bool = False  # of a Makefile, so only a call from `make` can be that line
 
 
 class Submitter(Record):

@@ -29,6 +29,7 @@ class PendingCall(Record):
         if steps and spec.queue and lacks_centres_cores(spec.queue.node_size, spec.programs[0]):
             argv = list(map(os.fsdecode, self.call.argv))
             cores = [node.cores for node in nodes_of(spec)]
+            steps = [step for step in steps if not step.is_recipe or b"MAKELEVEL" in self.call.env]
             if step := counted_among(steps, argv, ranks, cores, spec.programs[0].argv, spec.env.items()):
                 text = f"{step.script} ran `{shlex.join(argv)}`, with ranks by a node's cores"
                 raise CannotLaunch(f"{text}. {OPEN_SIZE_REMEDY}")

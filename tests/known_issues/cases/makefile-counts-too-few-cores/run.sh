@@ -1,9 +1,11 @@
 #!/bin/bash
-# A whole-node job's Makefile starts a rank for each core. CONTROL=1: that line is in the batch script.
+# A whole-node job's compiled driver starts a rank for each core. CONTROL=1: that line is in the batch script.
 . "$(dirname "$(readlink -f "$0")")/../_lib/scripts_one_machine.sh"
-printf 'run:\n\t@mpiexec -n $(SLURM_CPUS_ON_NODE) echo a rank\n' >Makefile
+cc -xc -include stdlib.h -include unistd.h -o driver - <<'END' || give_up "no compiler"
+int main(void) { return execlp("mpiexec", "mpiexec", "-n", getenv("SLURM_CPUS_ON_NODE"), "echo", "a rank", NULL); }
+END
 printf '#!/bin/bash\n#SBATCH --nodes=1 --exclusive\n' >job.sh
-if is_control; then echo 'mpiexec -n $SLURM_CPUS_ON_NODE echo a rank'; else echo make run; fi >>job.sh
+if is_control; then echo 'mpiexec -n $SLURM_CPUS_ON_NODE echo a rank'; else echo ./driver; fi >>job.sh
 run job.sh
 refused_for ' -n\b' && right "the user is told of -n"
 [ "$status" = 0 ] || give_up "the job failed for another reason"
