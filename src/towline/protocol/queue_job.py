@@ -44,6 +44,7 @@ class Received(Record, omit_defaults=True):
     whole: list[tuple[int, int]] = []  # their removals were applied too
     without_removals: list[tuple[int, int]] = []  # as after a plain `fetch`
     unknown: list[tuple[int, int]] = []  # the receipts cannot tell, since they are lost or of an earlier release
+    only_as_tries: list[tuple[int, int]] = []  # of those: never fetched, but an earlier try or a parent may have been
 
 
 class ScriptCopy(Record):
