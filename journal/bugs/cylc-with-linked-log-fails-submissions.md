@@ -1,17 +1,15 @@
 # Cylc keeps a run's `log` on another disk, and a task's submission fails whenever the scheduler logs a line meanwhile
 
-**Open.** `tests/known_issues/cases/cylc-with-linked-log-fails-submissions/` shows it.
+Found by a model testing the clients.
 
-Kind: a sound job fails
-Rank: 2
-Area: Workflows
-Promise: `docs/workflows.md`, "with only their platform changed", and "the run directory, without the scheduler's keys, database and log"
-Trigger: `global.cylc` has `log` under `[install][[symlink dirs]]`, and the deployment has other sites. One of nine submissions met it in a plain workflow. The case keeps the log growing, with `--debug` and a trigger.
-Expected: The task is submitted, without the scheduler's log.
-Got: "sbatch: error: .../log/scheduler/01-start-01.log changed while it was being read". The task is `submit-failed`. The other tasks take the log with them.
-Cause: Cylc's `job.sh` names `${CYLC_WORKFLOW_LOG_DIR}/log`. Its real path now lies outside the run directory, so `Bundle._comes_anyway` in `programs/bundle.py` is false, and it goes with the software. `left_out` and `in_use` in `client/upload.py` do not cover that.
-Repeats: 3 of 3
-Control: Passes if `log` is no link.
-Avoid: Link `run`, `share` or `work` to the other disk, and not `log`.
-Made by: no fix
-Found by: a model testing the clients
+**How it showed.** With `log` under `[[symlink dirs]]`, one of nine submissions failed with "log/scheduler/01-start-01.log changed while it was being read". The other tasks took the log with them.
+
+**Cause.** Cylc's `job.sh` names that log. Its real path lay outside the run directory, so it went with the software, where nothing is left out and no file may grow. Any script of the stand-ins that named a growing file through a link met the same.
+
+**Fix.** For the stand-ins, a named file that a link among the inputs leads to goes only with the inputs (`Bundle._comes_by_a_link`).
+
+**Other options.** Doing so for every job would change what the keys of earlier releases stand for, and refuse their repeats.
+
+**Cost.** None is known.
+
+**Test.** `test_a_stand_ins_script_brings_no_second_copy_of_what_a_link_among_its_inputs_leads_to` in `tests/programs/test_scripts.py`.

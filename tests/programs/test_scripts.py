@@ -8,6 +8,8 @@ import pytest
 
 from tests.programs.test_resolve import brought, compile_c, member, script
 from towline.client import Refusal
+from towline.client.batch_jobs import SbatchJob
+from towline.client.members import expand
 from towline.programs.environment import Shell, lasting_settings
 
 SPELLINGS = [
@@ -266,3 +268,15 @@ def test_the_users_defaults_for_sbatch_go_with_the_job_and_leave_its_key_alone()
     shell = Shell(defaults | {"SLURM_NTASKS": "4", "SRUN_CPUS_PER_TASK": "8", "SRUN_DEBUG": "3"})
     assert shell.env == defaults
     assert lasting_settings(shell.settings(with_paths=True)) == Shell({}).settings(with_paths=True)
+
+
+def test_a_stand_ins_script_brings_no_second_copy_of_what_a_link_among_its_inputs_leads_to(tmp_path):
+    """That copy could not be sent while the file grows, and would not stay behind with Cylc's log."""
+    for folder in ("in", "far"):
+        (tmp_path / folder).mkdir()
+    for name in ("far/growing", "beside"):
+        (tmp_path / name).write_text("1\n")
+    (tmp_path / "in/log").symlink_to("../far"), (tmp_path / "in/up").symlink_to("..")
+    script(path := tmp_path / "in/go", f"#!/bin/sh\ncat {tmp_path}/in/log/growing {tmp_path}/in/up/beside\n".encode())
+    [found] = expand(SbatchJob(command=[str(path)], batch=True, input=str(path.parent), software="mine"))
+    assert brought(found) & {tmp_path / "far/growing", tmp_path / "beside"} == {tmp_path / "beside"}

@@ -13,7 +13,7 @@ import msgspec
 
 from towline.batch.arrays import parse_array
 from towline.batch.units import parse_duration, parse_size
-from towline.client.batch_jobs import BatchScript, read_batch_script
+from towline.client.batch_jobs import BatchScript, SbatchJob, read_batch_script
 from towline.client.datasets import dataset_uses
 from towline.client.deliveries import delivery_for
 from towline.client.job import Job
@@ -58,6 +58,7 @@ class Member:
 
 def expand(job: Job, deployment: Deployment | None = None, withheld_stdin: str = "") -> list[Member]:
     """Without a deployment, the job is taken to run on this machine. `withheld_stdin` is as in `Submitter`."""
+    is_in_use = isinstance(job, SbatchJob)
     job, script = read_batch_script(job)
     machine, request = Machine(script.environ() if script else os.environ), script.request if script else None
     providers = [site.provider for site in deployment.sites.values()] if deployment else []
@@ -68,7 +69,7 @@ def expand(job: Job, deployment: Deployment | None = None, withheld_stdin: str =
         Path(open_mpi).glob("lib*/**/libmpi.so.40")
     ):
         raise Refusal(f"{open_mpi} is no installation of Open MPI: it has no lib/libmpi.so.40")
-    scope = Scope(elsewhere and job.software != "site", open_mpi, elsewhere, _sites_software(job))
+    scope = Scope(elsewhere and job.software != "site", open_mpi, elsewhere, _sites_software(job), is_in_use)
     planned, total_bytes, templates = list[tuple[Member, Contents]](), 0, Templates(job.templates)
     rows, datasets = _rows(job), dataset_uses(job.datasets, deployment, _NOT_STORED)
     machine.installations.datasets = [path for each in datasets for path in each.paths]

@@ -61,6 +61,7 @@ class Scope:
     open_mpi: str | None  # an Open MPI installation to use instead of the one that the programs were built with
     elsewhere: bool  # whether the job may run without this machine's files, and so brings plug-ins and data too
     sites_software: tuple[str, ...] = ()  # the paths of `--site-software`, also without their links
+    is_in_use: bool = False  # others are at work in the input directory, so its files may grow while they are sent
 
 
 @dataclass(frozen=True)
@@ -224,7 +225,15 @@ class Bundle:
 
     def _add_named(self, named: mentions.Mentions, user: Loaded | None) -> None:
         parts = self._installations.named_by(named, user, self._directory, self.library_path, self.env)
-        self.add_all(part for part in parts if not any(is_within(part.path, top) for top in self._left_to_sites))
+        for part in parts:
+            if not any(is_within(part.path, top) for top in self._left_to_sites):
+                is_input = self.scope.is_in_use and part.sources and self._comes_by_a_link(part)
+                self.add(self._installations.without_files(part) if is_input else part)
+
+    def _comes_by_a_link(self, part: Part) -> bool:
+        """The target of a link among the inputs goes with those, unless it holds the input directory."""
+        targets = map(os.path.realpath, filter(self._comes_anyway, part.links))
+        return any(is_within(part.path, each) and not is_within(str(self._directory), each) for each in targets)
 
     def add_sites_command(self, path: Path) -> None:
         if self.scope.elsewhere:
