@@ -45,6 +45,7 @@ class Received(Record, omit_defaults=True):
     without_removals: list[tuple[int, int]] = []  # as after a plain `fetch`
     unknown: list[tuple[int, int]] = []  # the receipts cannot tell, since they are lost or of an earlier release
     only_as_tries: list[tuple[int, int]] = []  # of those: never fetched, but an earlier try or a parent may have been
+    lost_runs: list[tuple[int, int]] = []  # of those too: fetched from a run that a restore has undone
 
 
 class ScriptCopy(Record):
