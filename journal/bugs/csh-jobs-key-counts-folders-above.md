@@ -1,14 +1,13 @@
 # A repeat of a `csh` job under its key is refused once a folder above its directory has changed
 
-**Open.** `tests/known_issues/cases/csh-jobs-key-counts-folders-above/` shows it.
+Found by a model testing the system.
 
-Kind: broken promise
-Rank: 3
-Area: Clients
-Avoid: Look the job up with `status`.
-Made by: no fix
-Found by: a model testing the system
+**Cause.** `csh` calls `stat` on its directory and each folder above it, to learn whether one is the home. A key counts the times of each folder that its job has examined.
 
-`csh` finds its directory by calling `stat` on each folder above it. Leaving out the times of those folders was tried. It breaks the promise for a job that prints `date -r ..`, which makes the same call.
+**Fix.** `native/image/dates.c` leaves out a `stat` that `csh` itself makes on the folder above that of its last one.
 
-The submitter's `$TMPDIR` is now left out, as `/tmp` already was. Its time made `test_pbs_gives_its_own_variables_and_files_and_only_the_variables_asked_for` fail wherever that variable was set.
+**Failed tries.** Leaving out the times of all folders above broke the promise for a job that prints `date -r ..`. Leaving out the submitter's `$TMPDIR`, as `/tmp` already was, mended only that folder.
+
+**Cost.** If a `csh` script takes the time of a folder and then of its parent with its own `-M`, the second does not count. A job that ran under an earlier release keeps its record.
+
+**Test.** `test_the_folders_that_csh_passes_in_search_of_the_home_may_change` in `tests/cli/test_keys_and_times.py`.

@@ -20,10 +20,20 @@ static int continues_walk_from_root(const char *path) {
     return continues;
 }
 
+/* csh examines its directory and each one above it, to learn whether one of them is the home. */
+static int continues_search_for_home(const char *path) {
+    static TLS uint64_t above;
+    int continues = above && hash_of(path, strchr(path, 0)) == above;
+    above = *path == '/' ? hash_of(path, strrchr(path, '/')) : 0;
+    const char *program = basename(shim_executable());
+    return continues && (!strcmp(program, "tcsh") || !strcmp(program, "csh") || !strcmp(program, "bsd-csh"));
+}
+
 int shim_notes_dates(void) { return !SYS(faccessat, RUN_DIR_FD, "dates", F_OK); }
 
 void shim_note_date(int at, const char *path, int flags, int is_outside, void *caller) {
-    if (continues_walk_from_root(path) || !is_outside) return;
+    int is_on_the_way = continues_walk_from_root(path);
+    if (continues_search_for_home(path) || is_on_the_way || !is_outside) return;
     char module[128] = "", link[32], real[PATH_MAX];
     name_calling_module(caller, module, sizeof module); /* it may wait for a parked thread, so it comes first */
     shim_enter();

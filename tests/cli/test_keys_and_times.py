@@ -79,3 +79,12 @@ def test_the_time_of_the_folder_for_temporary_files_does_not_count(towline, clie
     assert client.wait(ids := client.submit(job))[0].state == "completed"
     os.utime(data, (1e9, 1e9))
     assert client.submit(job) == ids
+
+
+def test_the_folders_that_csh_passes_in_search_of_the_home_may_change(towline, client):
+    quiet, dating = (job_of(towline, ["csh", "-fc", f"cd $cwd; {end}"], key=end) for end in (":", "date -r .."))
+    first, _ = (client.wait(client.submit(job))[0].id for job in (quiet, dating))
+    os.utime(towline.cwd.parent)
+    assert client.submit(quiet) == [first]
+    with pytest.raises(Refusal, match="another time now"):
+        client.submit(dating)
