@@ -16,7 +16,7 @@ from towline.store.tree_content import StoredContent
 from towline.store.tree_namespace import Namespace
 
 
-async def finding_on_last(*jobs, **fields):
+async def finding_on_last(*jobs, follows=lambda id: (), **fields):
     session = SimpleNamespace(store=SimpleNamespace(reader=lambda _: jobs[-1].store))
     stored = Stored(root="", sites=[])
     with Rivals.open() as rivals:
@@ -24,6 +24,7 @@ async def finding_on_last(*jobs, **fields):
             status = status_of(job, inputs=stored, snapshot=stored, **(fields if job is jobs[-1] else {}))
             output = job.versions[-1]
             rivals.add(JobUses(status, job.inputs, output, Namespace(job.inputs), Namespace(output), set()), 0.0)
+            rivals.note_ancestors(status.id, follows)
             finding = await rivals.judge(session, status.id)
     return finding
 
@@ -57,3 +58,10 @@ async def test_an_outage_of_the_stores_is_no_difference(tmp_path, monkeypatch):
     code = "unreachable"
     with pytest.raises(StoreError):
         await Contents([]).holds(*arguments)
+
+
+@pytest.mark.parametrize("second_follows", [["1"], []])
+async def test_legs_whose_inputs_name_no_earlier_ones_are_ordered_by_their_dependencies(top, second_follows):
+    jobs = [await played(top, "", f"seq {id} > restart", name=id) for id in "13"]
+    follows = {"1": [], "2": second_follows, "3": ["2"]}
+    assert bool(await finding_on_last(*jobs, follows=follows.get)) == (not second_follows)

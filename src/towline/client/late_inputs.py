@@ -302,7 +302,11 @@ def _forked_chains(jobs: Sequence[JobStatus]) -> list[list[JobStatus]]:
 
 async def races(session: Session, jobs: Sequence[JobStatus]) -> dict[JobId, str]:
     """What each job did for which it does not pass, with the others of its chain among these as its rivals."""
-    findings: dict[JobId, str] = {}
+    findings, follows = dict[JobId, str](), defaultdict[JobId, list[JobId]](list)
+    for job in sorted(jobs, key=lambda job: int(job.id)):
+        if call := job.call:
+            named = follows[str(int(job.id) - 1)] if call.follows is None else call.follows
+            follows[job.id] = list({job.submitter, *named})
     for chain in _forked_chains(jobs):
         with Rivals.open() as rivals:
             for job in chain:
@@ -310,5 +314,6 @@ async def races(session: Session, jobs: Sequence[JobStatus]) -> dict[JobId, str]
                     uses = await JobUses.read(session, job, _exempt(job))
                     await uses.read_scripts(session)
                     await asyncio.to_thread(rivals.add, uses, 0.0)
+                    rivals.note_ancestors(job.id, follows.__getitem__)
             findings |= {job.id: await rivals.judge(session, job.id) for job in chain}
     return {id: finding for id, finding in findings.items() if finding}

@@ -14,7 +14,7 @@ import itertools
 import math
 import os
 import sqlite3
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
 
 import msgspec
@@ -75,6 +75,7 @@ class _Job(msgspec.Struct):
     sites: list[str]
     finding: str  # of a change of the user's
     back_at: float = math.inf
+    knows_ancestors: bool = False  # its inputs name the jobs that it has had
 
     def has_had(self, other: "_Job") -> bool:
         return other.id == self.id or other.id in self.had or other.back_at < self.since_at
@@ -143,6 +144,7 @@ class Rivals:
         tries = uses.inputs.lineage.tries.values() if uses.inputs.lineage else ()
         had.update(map(int, job.rerun_of), *tries)  # it is meant to do without their changes
         facts = _Job(id, job.submitted_at, job.ended_at, since_at, uses.submitted_ns / 1e9, had, sites, finding)
+        facts.knows_ancestors = bool(uses.inputs.had)
         with self._database as database:
             database.execute("BEGIN IMMEDIATE")
             if not self.has(job.id, job.submitted_at, job.ended_at):  # another poll may have been quicker
@@ -158,8 +160,17 @@ class Rivals:
             if id == job.id or (other and job.id in other.had and (other.ended_at or 0) < (job.ended_at or 0)):
                 self._forget("job = ?", id)
 
+    def note_ancestors(self, id: JobId, follows: Callable[[JobId], Iterable[JobId]]) -> None:
+        """The inputs that an earlier release has gathered do not say whose changes they hold."""
+        if (job := self._job(int(id))) and not job.knows_ancestors:
+            todo, seen = [id], set[JobId]()
+            for each in todo:
+                todo += (news := set(follows(each)) - seen)
+                seen |= news
+            self.note_fetched(id, map(int, seen))
+
     def note_fetched(self, id: JobId, others: Iterable[int]) -> None:
-        """Their files had come to the job's directory before its submission, though no poll had brought them."""
+        """Their files had come to the job's directory, though neither its inputs nor a poll say so."""
         with self._database as database:
             if (job := self._job(int(id))) and not job.had.issuperset(others := set(others)):
                 job.had.update(others)

@@ -62,10 +62,15 @@ class Judge:
         entries = sorted(self._ledger.entries(oldest_at), key=lambda entry: entry.copied_at)
         return {_loop_of(entry): entry.copied_at for entry in entries}
 
+    def _follows(self, id: JobId) -> list[JobId]:
+        return entry.follows if (entry := self._ledger.get(id)) else []
+
     def _record(self, rivals: Rivals, entry: Entry, job: JobStatus) -> None:
         if not rivals.has(job.id, job.submitted_at, job.ended_at):
             exempt = [entry.row[name] for name in ("Command", "StdOut", "StdErr")]
             rivals.repeated_at[job.id] = self._last_submissions.get(_loop_of(entry), 0.0)
             self._client.record_uses(rivals, job, entry.copied_at, exempt)
+        if not entry.copied_at:  # an earlier release has submitted it, or its chain
+            rivals.note_ancestors(job.id, self._follows)
         if entry.fetched:
             rivals.note_fetched(job.id, numbers_in(entry.fetched))
