@@ -88,6 +88,7 @@ async def test_a_new_job_has_no_mark_of_a_lost_one_and_a_rerun_may_be_here_as_it
     await fetch(job, mirrors=True)
     job.name = "6"
     assert (mark(job), mark(job, received(job, rerun_of=["5"]))) == ("", "unknown")
+    assert received(job, rerun_of=["5"]).only_as_tries == [(6, 6)]
     job.name = "5"
     write_receipts([("5", job.directory)])
     assert mark(job) == ""
@@ -262,3 +263,14 @@ async def test_a_job_that_comes_back_a_second_time_replaces_its_own_file(top):
     job.versions.append(again)
     assert await fetch(job, status=status_of(job, ended_at=3.0), mirrors=True, replays=True) == []
     assert files_in(job.directory) == {"result": "again"}
+
+
+@pytest.mark.parametrize(("ended_at", "had"), [(2.0, "whole"), (None, "unknown"), (3.0, "unknown")])
+async def test_a_directory_has_not_had_the_run_that_follows_a_restore(job, ended_at, had):
+    await fetch(job, status=status_of(job, ended_at=2.0), mirrors=True)
+    as_ancestor = received_by(bytes(job.directory), "", [], [status := status_of(job, ended_at=ended_at)])
+    assert as_ancestor == received(job, ended_at=ended_at)
+    assert (mark(job, as_ancestor), bool(as_ancestor.lost_runs)) == (had, had == "unknown")
+    if ended_at:
+        await fetch(job, status=status, mirrors=True)
+        assert mark(job, received(job, ended_at=ended_at)) == "whole"

@@ -323,6 +323,34 @@ def test_fetched_rows_stay_beside_a_reruns_if_its_first_try_wrote_none(queue):
     assert (last.read(TABLE), last.read("d/a")) == (["first", "other", "good"], ["first", "good"])
 
 
+@pytest.mark.parametrize("is_unfetched", [True, False])
+def test_a_rerun_is_in_doubt_only_for_its_own_fetch_or_where_its_first_try_wrote(queue, is_unfetched):
+    again = rerun_after_fetch(queue, ("append", "d/a", "NaN"))
+    queue.received.unknown = spans = [(again.run.job, again.run.job)]
+    queue.received.only_as_tries = spans * is_unfetched
+    if is_unfetched:
+        assert queue.submit(after=[again]).read(TABLE) == ["first", "other", "good"]
+    else:
+        with pytest.raises(Refusal, match="which of those lines"):
+            queue.submit(after=[again])
+
+
+@pytest.mark.parametrize("row", ["lost", "mended"])
+def test_rows_of_a_lost_run_are_not_kept_beside_those_of_the_run_that_counts(queue, row):
+    job = queue.submit(("append", TABLE, row), ("rewrite", "d/a", "mended"))
+    queue.directory.apply([("append", TABLE, "lost"), ("rewrite", "d/a", "lost")])
+    queue.received.unknown = queue.received.lost_runs = [(1, 1)]
+    for entry in job.result.entries:  # it runs again only after the follower's submission
+        entry.mtime_ns += 10**6 * (entry.path in (TABLE.encode(), b"d/a"))
+    job.run.ended_ns += 10**6
+    if row == "lost":
+        last = queue.submit(after=[job])
+        assert (last.read(TABLE), last.read("d/a")) == (["first", "lost"], ["mended"])
+    else:
+        with pytest.raises(Refusal, match="which of those lines"):
+            queue.submit(after=[job])
+
+
 def test_fetched_rows_among_those_of_a_first_try_are_not_dropped_in_silence(queue):
     with pytest.raises(Refusal, match="those of its earlier try"):
         queue.submit(after=[rerun_after_fetch(queue, ("append", TABLE, "NaN"))])

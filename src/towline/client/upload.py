@@ -15,6 +15,7 @@ import msgspec
 from towline.client.datasets import Dataset, store_files, survey_dataset
 from towline.client.fetching.receipts import (
     deployment_of,
+    ids_in,
     left_by_checkpoints,
     received_by,
     received_throughout,
@@ -29,7 +30,7 @@ from towline.client.sending import upload_to_any_site
 from towline.client.session import Session
 from towline.programs.environment import lasting_settings
 from towline.programs.text_inputs import holds_private_key, text_inputs
-from towline.protocol.api import BeginUpload, Submit, UploadPlan, Withdraw, roots_of
+from towline.protocol.api import BeginUpload, GetJobs, Submit, UploadPlan, Withdraw, roots_of
 from towline.protocol.base import Digest, JobId, Refusal
 from towline.protocol.jobs import JobSpec, JobStatus
 from towline.protocol.queue_job import Received
@@ -42,6 +43,7 @@ from towline.store.tree_in import TreeUploader, hash_files
 from towline.store.tree_scan import Scanned, Scanner, mark_shared
 from towline.store.writer import SiteWriter
 
+_MOST_EARLIER_JOBS = 200
 _LOADERS_CACHE = f"{COPIES}/etc/ld.so.cache"  # it changes with any package, and the job's libraries count themselves
 
 _Sent = tuple[Path, tuple[str, ...]]  # an input directory, and those of `--writes`
@@ -72,6 +74,7 @@ class Submission:
         self._key, self._may_repeat = key or self._once, bool(key)
         self._plan: UploadPlan | None = None
         self._named: list[JobStatus] = []  # the jobs that the members' dependencies may mean
+        self._earlier: list[JobStatus] = []  # the last ones before those that have come back to their directories
         self._received: dict[bytes, Received] = {}  # by directory, as it was before any file was read
 
     async def check(self) -> tuple[dict[_Sent, Scanned], bool]:
@@ -191,8 +194,19 @@ class Submission:
         jobs = {word: [found[name] for name in names if name in found] for word, names in meanings.items()}
         own = await jobs_of_groups(self._session, {group for spec, needs in needing for group in needs.groups(spec)})
         self._named = [*found.values(), *own]
+        if ids := await asyncio.to_thread(self._last_back):
+            self._earlier = await self._session.leader.call(GetJobs(ids=ids, missing_ok=True), list[JobStatus])
         await asyncio.to_thread(self._put_needs, jobs, own)
         return missing
+
+    def _last_back(self) -> list[JobId]:
+        """After a restore, a job that the named ones have had may have run again since it came back."""
+        following = (member for member in self._members if member.needs and member.needs.has_dependency)
+        tops = {top for member in following for top in (member.spec.input_path, *member.writes)}
+        received = (self._read_marks(os.path.realpath(os.fsencode(top))) for top in tops)
+        back = ids_in(span for each in received for span in (*each.whole, *each.without_removals))
+        last = max((int(job.id) for job in self._named), default=0)
+        return [str(id) for id in sorted(id for id in back if id < last)[-_MOST_EARLIER_JOBS:]]
 
     def _put_needs(self, jobs: dict[str, list[JobStatus]], own: list[JobStatus]) -> None:
         directory_of = {job.id: job.input_path for job in self._named}
@@ -212,7 +226,7 @@ class Submission:
         return self._received[real]
 
     def _read_marks(self, directory: bytes) -> Received:
-        return received_by(directory, deployment_of(self._session.network.home), self._named)
+        return received_by(directory, deployment_of(self._session.network.home), self._named, self._earlier)
 
     def _allow_for_fetches_meanwhile(self, specs: Sequence[JobSpec]) -> None:
         """A fetch leaves its mark before it adds a line, so the marks now show all lines that may have been read."""

@@ -74,6 +74,13 @@ class _Had:
         spans = (span for each in self._receipts for span in (*each.whole, *each.without_removals))
         return not all(job in jobs or other.has(job) for first, last in spans for job in range(first, last + 1))
 
+    def has_lost_run(self, job: int) -> bool:
+        return any(_is_among(job, each.lost_runs) for each in self._holders)
+
+    def has_only_tries(self, job: int) -> bool:
+        """Whether its lines can be here only as those of an earlier try."""
+        return bool(self._holders) and all(_is_among(job, each.only_as_tries) for each in self._holders)
+
     def doubts(self, job: int) -> list[bool]:
         """For each receipt, whether it cannot tell."""
         return [_is_among(job, each.unknown) for each in self._holders or self._receipts] or [True]
@@ -315,9 +322,18 @@ class Merge:
 
     def _may_hold_part(self, path: bytes, news: list[Write]) -> bool:
         """Whether some of these writes may have reached the user's file though no receipt says so."""
-        had, inside = self._ours.at(path), path.removeprefix(self._other.files.directory + b"/")
+        inside = path.removeprefix(self._other.files.directory + b"/")
         is_delivered = bool(self._delivered) and self._delivered.choose(inside)
-        return is_delivered or any(any(had.doubts(write.job)) for write in news)
+        return is_delivered or any(any(self._doubts(path, write.job)) for write in news)
+
+    def _doubts(self, path: bytes, job: int) -> list[bool]:
+        """As `_Had.doubts`, less a doubt that is only about earlier tries which have left this file alone."""
+        had, tries = self._ours.at(path), self._other.lineage.tries.get(job, ())
+        back = (
+            each for each in tries if had.has_fetched(each) or (any(had.doubts(each)) and not had.has_only_tries(each))
+        )
+        is_clear = tries and had.has_only_tries(job) and not any(self._may_have_written(each, path) for each in back)
+        return [False] if is_clear else had.doubts(job)
 
     def _append(
         self, path: bytes, users: Named | None, here: File | None, there: File, theirs: History, news: list[Write]
@@ -329,7 +345,8 @@ class Merge:
             is_unsure = self._may_hold_part(path, news)
             if had.has_part(first.job):  # equal lines of other jobs must not pass for these
                 is_unsure = news == theirs.writes[-len(news) :] and not self._rivals(path, theirs, set())
-            is_unknown = all(had.doubts(first.job)) and first.at_ns < self._own.lineage.submitted_ns
+            may_have_come = first.at_ns < self._own.lineage.submitted_ns or had.has_lost_run(first.job)
+            is_unknown = may_have_come and all(self._doubts(path, first.job))
             if is_unsure and (look_of(held) == look_of(there) or (yield from _is_start_of(shorter, longer))):
                 rest = (replace(each, start=max(each.start, shorter.size_bytes)) for each in news)
                 due = [each for each in rest if each.start <= each.end]

@@ -13,6 +13,7 @@ A job without a mark has brought nothing only if the marks are older than the jo
 import contextlib
 import enum
 import itertools
+import math
 import os
 import secrets
 import stat
@@ -55,6 +56,9 @@ class _Mark(msgspec.Struct, array_like=True):
     holds_below: bool = True  # for every folder in the directory. One of `--writes` may leave out the job's own
     brought_by: int = 0  # the job whose fetch first brought all its files
     ended_by_at: float = 0.0  # the job had ended by then. After a restore, it may end again
+
+    def has_ended_again(self, ended_at: float) -> bool:
+        return 0 < self.ended_by_at < ended_at
 
 
 class _Marks(msgspec.Struct):
@@ -178,29 +182,35 @@ def _with_marks_above(marks: _Marks, directory: bytes, deployment: str, jobs: Se
     return marks
 
 
-def received_by(directory: bytes, deployment: str, jobs: Sequence[JobStatus]) -> Received:
-    """`jobs` are those that a submission from the directory may follow."""
+def received_by(
+    directory: bytes, deployment: str, jobs: Sequence[JobStatus], earlier: Sequence[JobStatus] = ()
+) -> Received:
+    """`jobs` are those that a submission from the directory may follow, and `earlier` some that these may have had."""
     marks = _with_marks_above(_marks_in(directory, deployment, jobs), directory, deployment, jobs)
+    ends_at = {int(job.id): job.ended_at or math.inf for job in (*earlier, *jobs)}
+    lost_runs = {id for id, mark in marks.jobs.items() if mark.has_ended_again(ends_at.get(id, 0.0))}
     by_had = defaultdict(list)
     for id, mark in marks.jobs.items():
-        by_had[mark.had].append(id)
-    for job in jobs:  # its lines may be there as those of an earlier try
-        if not marks.had(int(job.id)) and any(map(marks.had, _sharing_lines_with(job))):
-            by_had[Had.UNKNOWN].append(int(job.id))
+        by_had[Had.UNKNOWN if id in lost_runs else mark.had].append(id)
+    unfetched = (job for job in jobs if not marks.had(int(job.id)))
+    as_tries = [int(job.id) for job in unfetched if any(map(marks.had, _sharing_lines_with(job)))]
     edges = [0, *sorted(id for id in marks.jobs if id < marks.since), marks.since]
     unmarked = [(low + 1, high - 1) for low, high in itertools.pairwise(edges) if high - low > 1]
     return Received(
         directory=directory,
         whole=_spans(by_had[Had.ALL]),
         without_removals=_spans(by_had[Had.ALL_BUT_REMOVALS]),
-        unknown=sorted(unmarked + _spans(by_had[Had.UNKNOWN])),
+        unknown=sorted(unmarked + _spans(by_had[Had.UNKNOWN] + as_tries)),
+        only_as_tries=_spans(as_tries),
+        lost_runs=_spans(lost_runs),
     )
 
 
 def received_throughout(before: Received, after: Received) -> Received:
     """For a directory that was read between the two. Of a job that came back meanwhile, any part may have been read."""
     had, arrived = (ids_in(each.whole + each.without_removals) for each in (before, after))
-    return msgspec.structs.replace(before, unknown=sorted(after.unknown + _spans(arrived - had)))
+    unknown = sorted(after.unknown + _spans(arrived - had))
+    return msgspec.structs.replace(before, unknown=unknown, only_as_tries=after.only_as_tries)
 
 
 def left_by_checkpoints(directories: Iterable[bytes], deployment: str) -> dict[bytes, int]:
@@ -255,7 +265,7 @@ class Arrival:
         """Those that may have this job's lines from a run that a restore has undone. `ends_at` is for earlier jobs."""
         ends_at = {id: ends_at.get(id, 0.0) for id in self._earlier} | {int(self._job.id): self._job.ended_at or 0.0}
         with self._changing() as (receipts, marks):
-            if again := [id for id, mark in marks.jobs.items() if 0 < mark.ended_by_at < ends_at.get(id, 0.0)]:
+            if again := [id for id, mark in marks.jobs.items() if mark.has_ended_again(ends_at.get(id, 0.0))]:
                 first = min(again)
                 later = {id for id in marks.jobs if id >= first}
                 marks.with_lost_lines.update(real for real, ids in marks.carried.items() if not later.isdisjoint(ids))
