@@ -182,3 +182,12 @@ def test_a_steps_time_stands_still_while_its_job_cannot_run(monkeypatch):
     for own.can_run in (True, False, False, True, True):
         ran_s = launched_steps.LaunchedSteps._run_time(steps, live)
     assert ran_s == 4
+
+
+async def test_what_a_script_printed_before_a_refusal_gets_to_the_jobs_output(rig):
+    """The script keeps its copier stopped for longer than the job waits for its processes to park."""
+    script = "kill -STOP $PPID; echo last words; (sleep 3; kill -CONT $PPID) & srun --no-such-flag true"
+    queue = QueueJob(queue="slurm", output="out", error="out", directory=".")
+    spec = await rig.spec(1, "sh", "-c", script, batch=True, queue=queue)
+    exited = await rig.launch(spec, await rig.add_nodes("a")).report(Exited)
+    assert "no-such-flag" in exited.failure and await rig.printed(exited) == "last words\n"

@@ -311,9 +311,36 @@ async def test_neither_an_interpreter_nor_a_viewer_is_taken_for_the_model(rig, s
         "./serial >log.1; date >log.2; nl log.1; nl log.2; cat log.1 | nl; date | nl; sh show 1; sh show 2",
         './serial 1; words=$(./serial 2); echo "$words"',
         "./serial | tee log; hostname; date",
+        "echo 'while read a; do echo $a; done <log.$1' >report; ./serial >log.1; date >log.2; sh report 1; sh report 2",
         "echo '[ $1 = 2 ] || printenv SAYS; :' >part; sh part 1 | tee log; sh part 2 | tee -a log",
         "./serial 1 | tee log; ./serial 2 | gzip >log.gz; zcat log.gz",
         "./serial 1 | tee log.1; ./serial 2 2>&1 | tee log.2 >/dev/null; ./serial 3 | cat >log.3; mv log.3 log",
     ]
     options = {"batch": True, "env": {"SAYS": "NORMAL END"}, "queue": queue}
     assert await failures_of(rig, serial, PRINTED, sound, **options) == dict.fromkeys(sound)
+
+
+@pytest.mark.parametrize("queue", QUEUES)
+async def test_one_step_does_not_hide_the_legs_without_a_launcher(rig, serial, queue):
+    scripts = [
+        "srun touch grid; ./serial 1; SAYS=WORDS ./serial 2",
+        "./serial 1; SAYS= ./serial 2; SAYS=WORDS srun ./serial 3",
+        "SAYS=WORDS srun ./serial >log; cat log; echo '[ $1 = 2 ] || cat <log' >show; sh show 1; sh show 2",
+    ]
+    options = {"batch": True, "env": {"SAYS": "NORMAL END"}, "queue": queue}
+    await assert_only_the_model_decides(rig, serial, PRINTED, scripts, **options)
+
+
+@pytest.mark.parametrize("queue", QUEUES)
+async def test_an_old_log_counts_as_read_when_it_has_gone(rig, inputs, tmp_path, queue):
+    script = f"gzip last; touch {tmp_path}/ready; until [ -e {tmp_path}/go ]; do sleep 0.05; done"
+    script += "; srun ./model FATAL >new; zcat last.gz | cat - new >log"
+    options = {"inputs": inputs, "success": IN_LOG, "env": {"TOWLINE_WRITABLE": str(tmp_path)}, "queue": queue}
+    spec = await rig.spec(1, "sh", "-c", script, batch=True, **options)
+    run = rig.launch(spec, nodes := await rig.add_nodes("a"))
+    while not (tmp_path / "ready").exists():
+        await asyncio.sleep(0.05)
+    checkpoint = await run.cut()
+    await run.stop()
+    (tmp_path / "go").touch()
+    assert "had read last," in (await rig.launch(spec, nodes, checkpoint).report(Exited)).failure

@@ -78,7 +78,7 @@ from towline.protocol.base import Digest
 from towline.protocol.gang import FilesStamp
 from towline.protocol.levels import Since
 from towline.protocol.software import SCRIPT_FILE
-from towline.store.paged.names import is_input
+from towline.store.paged.names import FIRST_INPUT_ID, is_input
 from towline.store.tree import Entry
 
 log = logging.getLogger(__name__)
@@ -176,6 +176,7 @@ class Workspace:
         replica.uses.directory = files.tree.paths.directory if files.tree.paths else b""
         replica.uses.keeps_reads = spec.queue is not None  # no other job has rivals
         replica.file_table.header.has_rivals = replica.uses.keeps_reads
+        replica.uses.has_success_check = spec.success is not None
         replica.uses.script = context.run_dir / SCRIPT_FILE if spec.queue else None
         replica.uses.read_earlier = set(files.tree.reads if saved else ())
         if saved and context.node == 0:
@@ -372,6 +373,8 @@ class Workspace:
         """
         replica = self._replica
         reads = {each: 0 for each in put if each not in replica.model.inodes and each not in self.unread.never_brought}
+        logged = ((FIRST_INPUT_ID + index, time_ns) for index, time_ns in replica.uses.reads.items())
+        reads |= {each: time_ns for each, time_ns in logged if each not in replica.model.inodes}  # since removed
         for inode in filter(None, map(replica.model.peek, (*filter(is_input, replica.model.inodes), *put))):
             shown = replica.attributes(inode.id) if replica.is_laid(inode.id) else None
             if inode.atime_ns != inode.btime_ns or (shown and shown.id == inode.id and shown.read_ns):

@@ -10,6 +10,7 @@ import functools
 import os
 import re
 import stat
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 from towline.pilot.process import procfs
@@ -48,13 +49,17 @@ def _tool_of(pid: int) -> bytes | None:
     )
 
 
-def _has_read_all(pid: int) -> bool:
-    """Whether it is at the end of every file that it reads."""
-    is_at_end = {}
+def _files_read_by(pid: int) -> Iterator[tuple[int, int, int]]:
+    """Each descriptor, with its position and its file's size."""
     for fd in procfs.descriptors(pid):
         info, status = procfs.table(pid, f"fdinfo/{fd}"), os.stat(f"/proc/{pid}/fd/{fd}")
         if stat.S_ISREG(status.st_mode) and int(info[b"flags"], 8) & os.O_ACCMODE == os.O_RDONLY:
-            is_at_end[fd] = int(info[b"pos"]) >= status.st_size
+            yield fd, int(info[b"pos"]), status.st_size
+
+
+def _has_read_all(pid: int) -> bool:
+    """Whether it is at the end of every file that it reads."""
+    is_at_end = {fd: at >= size_bytes for fd, at, size_bytes in _files_read_by(pid)}
     names_files = any(word and not _NO_FILE.match(word) for word in _arguments(pid))
     return all(at_end for fd, at_end in is_at_end.items() if fd or not names_files)
 
@@ -115,6 +120,21 @@ def is_copier(pid: int) -> bool:
     with contextlib.suppress(OSError):
         return procfs.read(pid, "cmdline").startswith(b"towline-script\0")
     return False
+
+
+def sizes_to_copy(pid: int) -> dict[int, int]:
+    """By descriptor, the present size of each file that a copier reads."""
+    with contextlib.suppress(OSError):
+        return {fd: size_bytes for fd, _, size_bytes in _files_read_by(pid)}
+    return {}
+
+
+def has_copied(pid: int, sizes: Mapping[int, int]) -> bool:
+    """Whether it has passed on that much. Unlike `is_behind`, this comes true even if the script goes on writing."""
+    with contextlib.suppress(OSError):
+        has_read = all(at >= min(size_bytes, sizes.get(fd, 0)) for fd, at, size_bytes in _files_read_by(pid))
+        return has_read and procfs.stat(pid).state in (b"S", b"Z")
+    return True
 
 
 def is_behind(pid: int) -> bool:

@@ -1,4 +1,4 @@
-"""In a script without steps, a program that has given the success text must give it again whenever it runs last.
+"""A program without a launcher that has given the success text must give it again whenever it runs last.
 
 Unlike a guess from the commands alone, this takes no tool for a leg: a tool has never given the text.
 """
@@ -71,12 +71,12 @@ class SerialLegs:
         return await self._came(set(logs), run.start, None)
 
     async def _is_model(self, run: Run) -> bool:
-        """It has given the text itself: not through a program that it ran, and not by showing another's log."""
+        """It has given the text itself, and is the first program to do so. A later one may only show a log."""
         if not run.is_alone or run.is_viewer or self._is_blurred(run) or not await self._has_given(run):
             return False
         others = [each for each in self._within(run) if not self._is_blurred(each)]
-        if not run.program:
-            others += [each for each in self._runs if each.likeness != run.likeness and _precedes(each, run)]
+        first = next(each for each in self._runs if _is_one_program(each, run))
+        others += [each for each in self._runs if _precedes(each, first)]
         return not any([await self._has_given(each) for each in others])
 
     def _within(self, run: Run) -> list[Run]:
@@ -113,6 +113,10 @@ class SerialLegs:
 
     def _files(self, logs: Iterable[bytes]) -> list[Path]:
         return files_at(self._own.files, self._own.context.fence, logs)
+
+
+def _is_one_program(one: Run, other: Run) -> bool:
+    return (one.program or one.likeness) == (other.program or other.likeness)
 
 
 def _precedes(run: Run, later: Run) -> bool:

@@ -6,7 +6,7 @@ called MPI_Init. The log of an earlier run is often among the inputs, and a scri
 1. Only what is written after the model's start counts: see `pilot/node/mpi_start.py`. Without MPI and without steps,
    that is the end of `before`.
 2. If the job had read an old log with the text, then the model itself must have written or printed that text.
-3. Of several steps, the last must give the text itself: see `last_steps.py`. Without any, see `serial_legs.py`.
+3. Of several steps or legs, the last must give the text itself: see `last_steps.py` and `serial_legs.py`.
 4. A shell's trace of a command does not count: see `traces.py`.
 """
 
@@ -47,7 +47,7 @@ async def check_success(check: SuccessCheck, nodes: Gang, last: LastSteps) -> Fa
     if not problem and (check.step or last.launches > 1):
         problem = await _search_last_steps(check, last, nodes)
     if not problem and nodes.launch.level >= Since.SERIAL_LEGS:
-        problem = await (_search_legs(check, last, nodes) if last.launches else _search_runs(check, nodes, old_logs))
+        problem = await _search_legs(check, last, nodes) or await _search_runs(check, last, nodes, old_logs)
     return Failure(text=f"every rank exited with status 0, but {problem}") if problem else None
 
 
@@ -98,12 +98,14 @@ async def _search_legs(check: SuccessCheck, last: LastSteps, nodes: Gang) -> str
     return None
 
 
-async def _search_runs(check: SuccessCheck, nodes: Gang, old_logs: OldLogs) -> str | None:
-    """The same for a script without steps."""
+async def _search_runs(check: SuccessCheck, last: LastSteps, nodes: Gang, old_logs: OldLogs) -> str | None:
+    """The same for the programs without a launcher, unless a step has given the text."""
     runs = nodes.own.files.counted.runs
     if len({run.likeness for run in runs}) == len({run.program or run.likeness for run in runs}) == len(runs):
         return None
     paths, traced = await _matches(check.file, nodes) if check.file else [], await old_logs.traced()
+    if any([each.has_printed or await _wrote(each, paths, nodes) for each in last.ended]):
+        return None
     if not (leg := await SerialLegs(nodes, check.text, traced, paths).silent_leg()):
         return None
     remedy = "If that is no leg of the model, run it in --after"

@@ -12,6 +12,8 @@ import socket
 import struct
 from collections.abc import Awaitable, Callable
 
+from msgspec.structs import replace
+
 from towline.host.tasks import Tasks
 from towline.pilot.contracts import NodeContext, Ranks
 from towline.pilot.files import Workspace
@@ -56,6 +58,8 @@ class ModelMarks:
         """A step that the check looks at starts. The first counts as the model's start, with or without MPI."""
         counted = self._files.counted
         counted.running.add(place)
+        counted.has_one_step = not (counted.has_steps or (self._check and self._check.step))
+        counted.runs[:] = [replace(run, is_alone=False) for run in counted.runs if not run.end]
         if not counted.has_steps:
             counted.has_steps = True
             self.output.count_anew(self._steps.by_number[MAIN].step.first_id, is_model=False)
@@ -71,7 +75,9 @@ class ModelMarks:
                 process, event = _NEWS.unpack_from(data)
                 if event != _PROGRAM_BEGINS:
                     await self._mark(process, begins=event == _MODEL_BEGINS)
-                if self._runs and process == SCRIPT and not self._files.counted.has_steps:
+                counted = self._files.counted
+                is_followed = not counted.has_steps or (counted.has_one_step and not counted.running)
+                if self._runs and process == SCRIPT and is_followed:
                     await self._await_start(process)
                     pid = struct.unpack("3i", caller.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))[0]
                     with contextlib.suppress(FileNotFoundError, ProcessLookupError):

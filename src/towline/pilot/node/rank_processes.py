@@ -24,12 +24,13 @@ from towline.pilot.fabric.spawn_request import CannotSpawn, SpawnRequest
 from towline.pilot.files import Workspace
 from towline.pilot.image import Processes, handlers
 from towline.pilot.image.leftovers import (
+    POLL_S,
     let_catch_up,
     names_of,
     only_wait_for_idle_tools,
 )
 from towline.pilot.image.limits import lowered
-from towline.pilot.image.standard_tools import is_copier
+from towline.pilot.image.standard_tools import has_copied, is_copier, sizes_to_copy
 from towline.pilot.node import step_notes
 from towline.pilot.node.cores import CoreClaim
 from towline.pilot.node.diagnosis import Diagnosis
@@ -64,7 +65,7 @@ SHELL = Path("/bin/sh")
 MEMORY_CHECK_S = 0.5
 MAX_RUNNING_SPAWNED = 256  # of one rank
 _FORGET_POLL_S, _BACKGROUND_POLL_S = 0.05, 0.25
-_REST_LIMIT_S = 2.0
+_REST_LIMIT_S, _COPY_LIMIT_S = 2.0, 10.0
 _PROGRAM_ERRORS = (errno.ENOENT, errno.EACCES, errno.ENOEXEC, errno.ENOTDIR, errno.EISDIR, errno.E2BIG, errno.ELOOP)
 
 
@@ -386,8 +387,19 @@ class RankProcesses:
         if each and each.step.background == "killed":
             await self.processes.let_filters_finish(self._members_of(each))
         await let_catch_up(self.processes.leftovers(ranks) if self._statuses else [])
+        if not each and self._statuses and not self._parked:
+            await self._let_running_script_copy()
         if not each and self._statuses and not self._parked and any(map(is_copier, self.processes.leftovers())):
             await self.processes.kill(self._steps.by_number[MAIN].processes)  # what a failed script has left
+
+    async def _let_running_script_copy(self) -> None:
+        """If the job ends before its script does, the copier is not yet among the leftovers."""
+        for pid in filter(is_copier, self.processes.pids().values()):
+            sizes = sizes_to_copy(pid)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_COPY_LIMIT_S):
+                    while not has_copied(pid, sizes):
+                        await asyncio.sleep(POLL_S)
 
     def are_leftovers_idle(self) -> bool:
         return only_wait_for_idle_tools(self._awaited_pids())

@@ -21,6 +21,7 @@ from towline.pilot.node.output import Output
 from towline.pilot.node.written_words import was_written, written_in
 from towline.pilot.process import procfs
 from towline.protocol.base import Refusal
+from towline.protocol.queue_commands import LAUNCHER
 
 SCRIPT = 0  # the id of its process
 AFTER_ALL_PERIODS = 1 << 62
@@ -78,7 +79,7 @@ class ScriptRuns:
         line, runs = self._with_callers(pid), self._files.counted.runs
         known = [self._processes.known_pid(SCRIPT, each) for each in line]
         callers = [other for other in runs if not other.end and other.pid in known]
-        if _TOOL.fullmatch(name := os.path.basename(words[0])):
+        if _TOOL.fullmatch(name := os.path.basename(words[0])) or LAUNCHER.fullmatch(name):
             self._note_handed(callers, pid, argv[1:])
             return self._note_copy(pid, name, argv[1:])
         run = Run(shlex.join(words)[:200], likeness_of(argv), known[0], await self._moment())
@@ -194,8 +195,10 @@ class ScriptRuns:
 
     def _path_of(self, pid: int, name: bytes) -> bytes:
         """Where a path of that process leads on this node."""
-        real = self._files.real_path(name) if name.startswith(b"/") else None
-        return bytes(real) if real else os.path.join(procfs.link(pid, "cwd"), name)
+        with contextlib.suppress(OSError):
+            real = self._files.real_path(name) if name.startswith(b"/") else None
+            return bytes(real) if real else os.path.join(procfs.link(pid, "cwd"), name)
+        return os.fsencode(os.devnull)
 
     def _in_job(self, real: bytes) -> bytes:
         """From the job's directory. Empty unless it is one of the job's files."""

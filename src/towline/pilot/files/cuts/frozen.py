@@ -95,7 +95,11 @@ class FrozenFiles:
         self._cuts, self._replica, self._unwanted, self._facts = cuts, cuts.replica, unwanted, facts
         self._view, self._log, self._first_trusted = model.view(), model.log, cuts.first_trusted
         self._tree = PagedTree(TREE_VERSION, cleared=list(self._replica.cleared.paths))
-        self._tree.looks, self._tree.reads = dict(self._replica.uses.looks), dict(self._replica.uses.reads)
+        uses = self._replica.uses
+        self._tree.looks, self._tree.reads = (
+            dict(uses.looks),
+            dict(uses.reads if uses.keeps_reads or not cuts.final else {}),
+        )
         self._tree.sights = self._replica.uses.sights_so_far()
         self._leads, self._is_final = cuts.context.node == 0, cuts.final
         if self._leads:

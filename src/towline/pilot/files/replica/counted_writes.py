@@ -43,6 +43,7 @@ class SavedWrites(msgspec.Struct):
     running: set[int] = set()
     part: int = 0
     runs: list[Run] = []
+    has_one_step: bool = False
 
 
 class CountedWrites:
@@ -57,6 +58,7 @@ class CountedWrites:
         saved = saved or SavedWrites(0)
         self.period = saved.period
         self.has_steps = saved.has_steps  # one that the check looks at has started
+        self.has_one_step = saved.has_one_step  # so the runs after it may still be the model's legs
         self.running = set(saved.running)  # the places of such steps
         self.part, self.runs = max(saved.part, saved.period), list(map(msgspec.structs.replace, saved.runs))
 
@@ -75,7 +77,7 @@ class CountedWrites:
 
     def saved(self) -> SavedWrites:
         runs = list(map(msgspec.structs.replace, self.runs))
-        return SavedWrites(self.period, self.has_steps, set(self.running), self.part, runs)
+        return SavedWrites(self.period, self.has_steps, set(self.running), self.part, runs, self.has_one_step)
 
     def earlier_than(self, period: int, written: Spans[int] | None, size_bytes: int) -> list[tuple[int, int]]:
         """The ranges of a file that were last written before that period began. `written` is its `Inode.counted`."""

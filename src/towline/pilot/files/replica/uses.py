@@ -73,6 +73,7 @@ class Uses:
         self._model = model
         self.directory = b""  # the submitter's, if that is known
         self.keeps_reads = False
+        self.has_success_check = False  # which needs only `reads`
         self.looks: dict[bytes, int] = {}  # these two are as in `Tree`
         self.reads: dict[int, int] = {}
         self.sights = Sights()
@@ -80,6 +81,10 @@ class Uses:
         self.read_earlier = set[int]()  # the indexes of the inputs that any node had read before the restore
         self._opened = set[int]()  # since the restore, after which a read that merely goes on is logged again
         self._recent = deque[bytes](maxlen=_MOST_RECENT_LOOKS)  # keys of `looks`
+
+    @property
+    def _notes_reads(self) -> bool:
+        return self.keeps_reads or self.has_success_check
 
     def sights_so_far(self) -> Sights | None:
         if self.script and not self.sights.script:
@@ -90,7 +95,7 @@ class Uses:
     def note_reads(self, records: Sequence[Record]) -> None:
         """Call it before the model has these records' changes."""
         overwritten = set()
-        for kind, file_id, start, _, time_ns, _, _, program in records if self.keeps_reads else ():
+        for kind, file_id, start, _, time_ns, _, _, program in records if self._notes_reads else ():
             if kind == FOUND | TIMED and is_input(file_id):
                 self._note_found(input_index(file_id), start, program, time_ns)
             elif kind == TO_APPEND | TIMED:
@@ -111,7 +116,7 @@ class Uses:
 
         With no time it counts only as a first read, since it may be that of a restore, or go on with an earlier one.
         """
-        if not (self.keeps_reads and is_input(file_id)):
+        if not (self._notes_reads and is_input(file_id)):
             return
         index = input_index(file_id)
         if (index in self.reads or index in self.read_earlier) and not (time_ns and index in self._opened):
