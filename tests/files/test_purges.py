@@ -96,6 +96,23 @@ async def test_the_node_and_not_the_program_is_blamed_for_an_input_that_a_purge_
         assert "grid.nc was" in str(cause) or end.startswith("mv")  # a file that is replaced has only a number
 
 
+async def test_software_that_a_purge_took_is_missed_though_another_member_has_fetched_it_again(tmp_path):
+    (software := tmp_path / "software/root/opt").mkdir(parents=True)
+    (software / "tool").write_text("old")
+    (tmp_path / "rig").mkdir()
+    async with Rig(tmp_path / "rig") as rig:
+        tree, reader = (await rig.spec(1, "true", inputs=software.parents[1])).inputs, rig.store.reader(["a"])
+        bundle = await unpack_bundle(tree, reader, tmp_path / "cache")
+        first, second, late = members = [BundleFiles(bundle, reader) for _ in range(3)]
+        await asyncio.gather(first.bring("root/opt/tool"), second.bring("root/opt/tool"))
+        assert [await each.find_lost() for each in members] == [None] * 3
+        (bundle / "root/opt/tool").unlink()
+        await late.bring("root/opt/tool")
+        assert [await each.find_lost() for each in members] == [b"/opt/tool", b"/opt/tool", None]
+        for each in members:
+            await each.close()
+
+
 async def test_software_that_a_purge_took_stops_the_next_cut(job, tmp_path):
     (software := tmp_path / "software/root/opt").mkdir(parents=True)
     (software / "module.py").write_text("old"), (software / "unused.py").write_text("old")

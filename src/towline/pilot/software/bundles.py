@@ -11,6 +11,7 @@ import os
 import stat
 import tempfile
 import time
+import weakref
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from pathlib import Path
@@ -109,6 +110,9 @@ class _Draft(contextlib.AbstractContextManager[int]):
             os.unlink(self._path)
 
 
+_open_bundles = weakref.WeakSet["BundleFiles"]()  # the node's cache has no other users
+
+
 class BundleFiles:
     """Fetches a bundle's files to this node. Its methods take paths from the top of the bundle."""
 
@@ -117,6 +121,8 @@ class BundleFiles:
         self._contents = _contents(path)
         self.entries = self._contents.entries
         self._here: set[str] = set()
+        self._fetched_again: str | None = None  # by another member, so it was gone for a while
+        _open_bundles.add(self)
         self._tasks = Tasks(lambda _: None)  # those who wait for a task hear of its failure
         self._under_way: dict[str, asyncio.Task[None]] = {}
         self._chunks: dict[Digest, asyncio.Task[Data]] = {}  # the oldest first
@@ -141,6 +147,9 @@ class BundleFiles:
         elif isinstance(entry, Symlink):
             self.make_link(name, os.fsdecode(entry.target))
         elif not os.path.lexists(f"{self.path}/{name}"):
+            for other in _open_bundles:
+                if other.path == self.path and name in other._here:
+                    other._fetched_again = name
             if name not in self._under_way:
                 self._under_way[name] = self._tasks.start(self._write(name))
                 self._under_way[name].add_done_callback(lambda _: self._under_way.pop(name))
@@ -151,7 +160,9 @@ class BundleFiles:
         """The submitter's path of a file that was fetched, and has gone from the disk since."""
         files = [name for name in self._here if isinstance(self.entries.get(name), File | HardLink)]
         lost = (os.fsencode(name.removeprefix(COPIES)) for name in files if not os.path.lexists(f"{self.path}/{name}"))
-        return await asyncio.to_thread(next, lost, None) if files else None
+        if files and (path := await asyncio.to_thread(next, lost, None)):
+            return path
+        return os.fsencode(self._fetched_again.removeprefix(COPIES)) if self._fetched_again else None
 
     def make_directory(self, name: str) -> None:
         if name not in self._here:
