@@ -313,3 +313,23 @@ def test_a_link_that_the_job_makes_leads_the_loader_to_the_jobs_library(run, top
     lines = f"ln -s {top}/stack/lib/lib* {place}\nLD_LIBRARY_PATH={place} ./bare\n./host {place}/lib%s.so\n"
     script(top / "in/go", f"#!/bin/sh -e\n{lines}".encode())
     assert run("--bring", top / "stack", "--", "./go") == "brought mine\n42\n"
+
+
+def test_a_plug_ins_absolute_run_path_comes_before_its_own_folder(run, top):
+    for folder, number in (("tuned", 2), ("plugins", 3)):
+        build(top, f"in/{folder}/libtwo.so", f"int two(void) {{ return {number}; }}", "-shared")
+    flags = ["-Lin/tuned", "-ltwo", f"-Wl,--disable-new-dtags,-rpath,{top}/in/tuned:$ORIGIN"]
+    build(top, "in/plugins/libplug.so", "int factor(void) { return two(); }", "-shared", *flags)
+    build(top, "in/model", HOST)
+    assert run("--", "./model", "plugins/lib%s.so") == "42\n"
+
+
+def test_a_program_that_the_job_unpacks_keeps_a_library_that_it_needs_by_its_path_over_a_move(lab, top):
+    build(top, "in/libtwo.so", "int two(void) { return 2; }", "-shared")
+    main = "int main(void) { while (access(getenv(\"HURRY\"), 0)) usleep(99999); putchar('0' + two()); }"
+    build(top, "in/model", f"#include <stdlib.h>\n{main}", top / "in/libtwo.so")
+    subprocess.run(["tar", "czf", "model.tgz", "--remove-files", "model"], cwd=top / "in", check=True)
+    script(top / "in/go", b"#!/bin/sh -e\ntar xf model.tgz\n./model\n")
+    job = LabJob(lab, top / "in", 1, ["./go"], lab.shared / "hurry-by-path")
+    job.suffer(lab.kill)
+    assert job.finish(top / "out")[1] == "2"

@@ -71,6 +71,14 @@ class Misled(CannotShow):
         )
 
 
+class NamedByPath(CannotShow):
+    def __init__(self, program: str, library: str) -> None:
+        super().__init__(
+            f"{program} needs the library {library} by its path, and a loader before glibc 2.30 cannot be led to the "
+            "job's copy. Link it with -l."
+        )
+
+
 class NotBrought(CannotShow):
     def __init__(self, path: str, was: Was, site: str) -> None:
         doubt = "may have existed" if was is Was.UNKNOWN else "existed"

@@ -20,6 +20,7 @@ from towline.pilot.software.sites_files import SitesFiles
 from towline.pilot.software.view import Found, View
 from towline.protocol.looks import Use
 from towline.protocol.software import Software
+from towline.store.tree import is_within
 
 NO_FILE = Loaded("/", Linkage(X86_64))
 
@@ -49,6 +50,9 @@ class Search:
     libraries: dict[str, Library] = field(default_factory=dict)
     by_path: dict[str, Library] = field(default_factory=dict)  # needed by a path, which the loader would open unseen
     unfound: list[str] = field(default_factory=list)  # names that are left to the loader
+    order: list[str] = field(default_factory=list)  # all needs, as the loader comes to them
+    # Names that the loader would seek by a path that holds another thing for the job than on this node.
+    astray: set[str] = field(default_factory=set)
     # Libraries that Towline supplies or imposes, whatever a run path says.
     replaced: set[str] = field(default_factory=set)
     looked_in_job: bool = False  # the search looked in the job's directory or in /dev/shm, so its result may change
@@ -71,6 +75,19 @@ class Search:
         sites = filter(os.path.isfile, (f"{entry}/{library.name}" for entry in entries))
         return any(not filecmp.cmp(path, library.found.real, shallow=False) for path in sites)
 
+    def is_overtaken(self, library: Library) -> bool:
+        """Whether the loader would miss it, and then find another file of that name further on in a DT_RPATH."""
+        user = library.loaded.needed_by
+        if not user or user.linkage.runpath or library.name not in self.astray:
+            return False
+        paths = (os.path.join(self.cwd, folder, library.name) for folder in user.search_path(()))
+        others = (self.view.peek(path, own=self.own)[0] for path in paths)
+        return any(each.shown != library.found.shown and self.view.exists(each) for each in others)
+
+    def needed_by_mapped_paths(self) -> list[Library]:
+        """Those of `by_path` whose paths would lead the loader elsewhere."""
+        return [each for name, each in self.by_path.items() if name in self.astray]
+
     async def add_needs(self, users: Sequence[Loaded]) -> None:
         """Finds the libraries that these files need, breadth first as the loader does."""
         seen = set(self.libraries)
@@ -78,6 +95,7 @@ class Search:
             wanted = {name: user for user in reversed(users) for name in user.linkage.needed if name not in seen}
             names = dict.fromkeys(name for user in users for name in user.linkage.needed if name in wanted)
             seen.update(names)
+            self.order += names
             found = await together(self.find(name, wanted[name]) for name in names)
             for name, library in zip(names, found, strict=True):
                 if library:
@@ -97,10 +115,24 @@ class Search:
         for user in users:
             for name in (name for name in user.linkage.needed if name not in seen and not GLIBC.fullmatch(name)):
                 seen.add(name)
-                if found := self._at_site(name, user):
+                if name not in self.unfound and await self._is_up_to_job(name, user):
+                    await self.add_needs([needing_only(user, name)])
+                if library := self.libraries.get(name):
+                    users.append(library.loaded)
+                elif found := self._at_site(name, user):
                     await self.view.bring_for_loader(found, [])
                     with contextlib.suppress(OSError, ValueError):  # the loader will say what is wrong with it
                         users.append(Loaded(found.shown, read_linkage(self.view.on_node(found)), user))
+
+    async def _is_up_to_job(self, name: str, user: Loaded) -> bool:
+        """Whether a folder of the job's, in which the loader seeks a need of a site's library, has or has had it."""
+        folders = [] if "/" in name else user.search_path(self.library_path)
+        for path in filter(self.view.is_jobs, (os.path.join(self.cwd, folder, name) for folder in folders)):
+            self.looked_in_job = True
+            await self.view.expect_look(found := self.view.peek(path, own=self.own)[0])
+            if self.view.exists(found) or os.path.exists(path):
+                return True
+        return False
 
     def _at_site(self, name: str, user: Loaded) -> Found | None:
         directories = [""] if "/" in name else user.search_path(self.library_path)
@@ -123,6 +155,10 @@ class Search:
             path = os.path.join(self.cwd, name.replace("$ORIGIN", os.path.dirname(user.path)))
             self.tried.add(path)
             self.looked_in_job |= self.view.may_change(*self.view.peek(path, own=self.own))
+            if name.startswith("/"):
+                await self._note_if_astray(name, path)
+            elif name.startswith("../"):  # on this node's disk, that may lead out of the job's directory
+                self.astray.add(name)
             return await self._try(name, (await self.view.find(path, own=self.own)).shown, user)
         if GLIBC.fullmatch(name):
             return None
@@ -137,11 +173,16 @@ class Search:
         searched = list(self._with_tuned_builds(searched))
         elsewhere = self.software.libraries.get(name)
         system = list(self._with_tuned_builds(self.view.left_behind.system_places(name, elsewhere)))
+        absolute = [*self.library_path, *user.linkage.runpath]
+        absolute += [entry for each in (user, *user.users()) for entry in each.linkage.rpath]
+        absolute = [entry.rstrip("/") for entry in absolute if entry.startswith("/")]
         at_site, missed = [], []
         for path in itertools.chain(searched, system):
             await self._note_tried(path)
             found, links = self.view.peek(path, own=self.own)
             self.looked_in_job |= self.view.may_change(found, links)
+            if name not in self.astray and any(is_within(path, folder) for folder in absolute):
+                await self._note_if_astray(name, path)
             if found.where != "site":
                 if library := await self._try(name, path, user):
                     return library
@@ -166,6 +207,14 @@ class Search:
                 return await dataclasses.replace(self, own=True).find(name, user)
             self.view.left_behind.judge_missing(*missed[0])
         return None
+
+    async def _note_if_astray(self, name: str, path: str) -> None:
+        """The loader opens `path` as it is. The node may see the user's directory there, with an older build."""
+        found, links = self.view.peek(path, own=self.own)
+        if found.where == "bundle" or self.view.may_change(found, links):
+            await self.view.expect_look(found)
+            if self.view.exists(found) or os.path.exists(path):
+                self.astray.add(name)
 
     def _has_sites_build(self, name: str, user: Loaded) -> bool:
         """Whether software that the job takes from the site by choice needs it, and so has its own build there."""
@@ -227,6 +276,10 @@ class Search:
         origins = Loaded(user.path, Linkage(X86_64, runpath=tuple(relative))).search_path(())
         is_beside = os.path.dirname(path) in origins and view.peek(user.path, own=self.own)[0].where == found.where
         return Library(name, Loaded(shown, linkage, user), found, file, is_beside and file.endswith(f"/{name}"))
+
+
+def needing_only(user: Loaded, name: str) -> Loaded:
+    return dataclasses.replace(user, linkage=dataclasses.replace(user.linkage, needed=(name,)))
 
 
 def sites_library(name: str) -> Library | None:

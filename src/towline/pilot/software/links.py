@@ -8,14 +8,17 @@ file under that name gets a private folder, which is named after its contents an
 import contextlib
 import os
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import replace
 
 from towline.host.elf_stub import stub_library
 from towline.pilot.run_directory import RunPath
-from towline.pilot.software.libraries import Library
+from towline.pilot.software.libraries import NO_FILE, Library
+from towline.pilot.software.view import Found
 from towline.protocol.software import RUN_PATH, name_hash
 
 SHARED_LINKS = "libraries"  # in the run directory, and on every process's LD_LIBRARY_PATH
+NOWHERE = f"{RUN_PATH}/not-found"
 _STUB = "towline-stub.so"  # native/image/dlopen.c knows it by this name
 
 
@@ -57,6 +60,28 @@ class Links:
             else:
                 needed.append(each.name)
         return self._write(folder, _STUB, stub_library(needed, rpath=f"{RUN_PATH}/{folder}"))
+
+    def preloads(self, order: Sequence[str], by_path: Mapping[str, Library], mapped: Sequence[Library]) -> list[str]:
+        """What a program's loader is to load first, so that it never opens the paths by which `mapped` are needed.
+
+        Each gets a stub whose soname is its path. The needs up to the last of them keep their order, and so each symbol
+        its meaning. A path is given as a link, since the loader would split it at a blank.
+        """
+        files = [replace(each, name=f"by-path-{number}") for number, each in enumerate(by_path.values())]
+        folder = self.private(files, *by_path)
+        links = {name: f"{RUN_PATH}/{folder}/{each.name}" for name, each in zip(by_path, files, strict=True)}
+        names = order[: max(order.index(each.name) for each in mapped) + 1]
+        stubs = {
+            f"{name_hash(each.name).hex()}-{_STUB}": stub_library([each.file], soname=each.name) for each in mapped
+        }
+        first = [links.get(name, name) for name in names if not name.startswith("ld-linux")]
+        return [*first, *(self._write(folder, name, content) for name, content in stubs.items())]
+
+    def absent(self, name: str) -> Library:
+        """Stands for a library that the job lacks. The loader stops at it, and says that there is no such file."""
+        folder = self.private((), name)
+        file = self._write(folder, _STUB, stub_library([f"{NOWHERE}/{os.path.basename(name)}"]))
+        return Library(name, NO_FILE, Found("site", file, str(self._run_dir.unchecked / folder / _STUB)), file)
 
     def target_of(self, path: str) -> str:
         """Where a process's path leads, if it is one of these links. Otherwise the path itself."""

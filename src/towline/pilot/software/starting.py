@@ -8,6 +8,7 @@ brought, if any. A site's program runs on the site's.
 import asyncio
 import contextlib
 import copy
+import filecmp
 import functools
 import os
 import re
@@ -21,9 +22,9 @@ from towline.host.mpich import LIBMPI, MPICH_NAMES, own_libraries
 from towline.pilot.files.tracing.unobserved import interpreter_of
 from towline.pilot.run_directory import RunPath
 from towline.pilot.software.lasting import LastingAnswers
-from towline.pilot.software.left_behind import Misled
-from towline.pilot.software.libraries import NO_FILE, Library, Search, sites_library
-from towline.pilot.software.links import SHARED_LINKS, Links, folder_for
+from towline.pilot.software.left_behind import Misled, NamedByPath
+from towline.pilot.software.libraries import NO_FILE, Library, Search, needing_only, sites_library
+from towline.pilot.software.links import NOWHERE, SHARED_LINKS, Links, folder_for
 from towline.pilot.software.plain_commands import is_plain_command, without_mpi
 from towline.pilot.software.sites_files import SitesFiles
 from towline.pilot.software.view import Found, View
@@ -37,7 +38,6 @@ FIRST_LINE = re.compile(r"#![ \t]*([^\s\0]+)[ \t]*([^\n\0]*?)[ \t]*(?:\n|\Z)")
 FIRST_LINE_BYTES = 256  # as in the kernel
 _MOST_INTERPRETERS = 4
 _BESIDE_GLIBC = ("libgcc_s.so.1",)
-_NOWHERE = f"{RUN_PATH}/not-found"
 _LONGEST_SEARCH_PATH = 6000  # so that an answer fits a process's buffer
 _TOWLINES = (f"{RUN_PATH}/native", f"{RUN_PATH}/lib")
 
@@ -91,6 +91,11 @@ def _is_an_mpich(library: Library | None, name: str) -> bool:
 def _glibc_release(directory: Path) -> int:
     """Some releases add a version only to libm, so all of the libraries count."""
     return max(read_linkage(path).glibc_release for path in directory.iterdir() if is_elf(path))
+
+
+@functools.lru_cache(maxsize=16)
+def _takes_preloads(loader: Path) -> bool:
+    return b"--preload" in loader.read_bytes()
 
 
 def _those_that_mislead(users: dict[Loaded, str], search: Search) -> list[str]:
@@ -215,7 +220,8 @@ class Starter:
         view, preloads, added = self._view, caller.preloads, caller.own_preloads
         is_own = view.is_own(found)
         is_mpi = any(MPICH_NAMES.fullmatch(name) for name in program.linkage.needed)
-        folders = (os.path.join(search.cwd, each) for each in search.library_path)
+        paths = [name for name in program.linkage.needed if "/" in name]
+        folders = (os.path.join(search.cwd, each) for each in (*program.search_path(search.library_path), *paths))
         if not (
             is_own or added or is_mpi or any(view.is_jobs(each) or view.in_shared_memory(each) for each in folders)
         ):
@@ -225,6 +231,7 @@ class Starter:
         search.libraries |= {name: library for name, library in first.items() if "/" not in name}
         await search.add_needs([program, *(library.loaded for library in first.values())])
         await search.admit_the_rest(program)
+        self._settle_astray(search)
         start.is_lasting &= not search.looked_in_job
         if first:
             start.env["LD_PRELOAD"] = ":".join(first[each].file if each in first else each for each in preloads)
@@ -235,13 +242,34 @@ class Starter:
         users = [program, *(library.loaded for library in search.libraries.values())]
         is_as_built = all(each.is_beside_its_user for each in moved) and search.replaced.isdisjoint(search.libraries)
         is_misled = any(each.linkage.rpath and search.replaced.intersection(each.linkage.needed) for each in users)
-        if not own_loader and found.where != "bundle" and is_as_built and not is_misled:
+        if not own_loader and found.where != "bundle" and is_as_built and not is_misled and not search.astray:
             return start
         loader = f"{self._bundle}/{own_loader}" if own_loader else program.linkage.loader or ""
         options = self._loader_options(program, search, caller, [os.path.dirname(loader)] if own_loader else [])
+        options[:0] = await self._preload_option(program, search, self._real_bundle / (own_loader or loader))
         env = {PROGRAM_VARIABLE: found.shown, COMMAND_VARIABLE: ""}
         env |= start.env | (self._software.env if own_loader else {})
         return Start(loader, [*start.words, *options, view.stable(found.real)], env, start.is_lasting)
+
+    def _settle_astray(self, search: Search) -> None:
+        """A name that the job's folders lack cannot be left to the loader if this node has a file at such a path."""
+        for name in search.astray.intersection(search.order).difference(search.libraries, search.by_path):
+            if "/" in name:
+                search.by_path[name] = self._links.absent(name)
+            else:
+                search.libraries[name] = sites_library(name) or self._links.absent(name)
+        search.unfound = [name for name in search.unfound if name not in search.libraries]
+
+    async def _preload_option(self, program: Loaded, search: Search, loader: Path) -> list[str]:
+        if not (mapped := search.needed_by_mapped_paths()):
+            return []
+        if _takes_preloads(loader):
+            return ["--preload", ":".join(self._links.preloads(search.order, search.by_path, mapped))]
+        for each in mapped:
+            is_here = each.name.startswith("/") and os.path.isfile(each.name)
+            if not is_here or not await asyncio.to_thread(filecmp.cmp, each.name, each.found.real, shallow=False):
+                raise NamedByPath(program.path, each.name)
+        return []
 
     def _own_loader(self, program: Loaded, found: Found) -> str | None:
         """Its path in the bundle. What a site's compiler has built for a newer glibc runs only on the site's."""
@@ -323,15 +351,23 @@ class Starter:
         if self._uses_mpich and name not in search.replaced and _is_an_mpich(library or sites_library(name), name):
             return [LIBMPI]
         if not library:
-            await search.admit_the_rest(replace(loaded, linkage=replace(loaded.linkage, needed=(name,))))
-            if "/" not in name and self._links.has_link(folder, name):  # it leads to another process's library
-                return [sites.file if (sites := sites_library(name)) else f"{_NOWHERE}/{name}"]
+            search.unfound.append(name)
+            await search.admit_the_rest(needing_only(loaded, name))
+            if "/" not in name and search.order and (sites := sites_library(name)):  # the job decides one of its needs
+                self._settle_astray(search)
+                return [sites.file, self._links.stub(sites, list(search.libraries.values()))]
+            # The loader would find another process's library, or one that the job has removed.
+            if "/" not in name and (self._links.has_link(folder, name) or name in search.astray):
+                return [sites.file if (sites := sites_library(name)) else f"{NOWHERE}/{name}"]
             return [self._view.stable(self._view.peek(name, own=search.own)[0].real) if name.startswith("/") else name]
         await search.add_needs([library.loaded])
         await search.admit_the_rest(library.loaded)
+        self._settle_astray(search)
         chosen, linked = [*search.libraries.values(), *search.left_to_loader()], self._to_link(library, search)
-        by_path = [each for each in search.by_path.values() if each.found.where != "site" and each.name[0] == "/"]
-        is_hidden = await asyncio.to_thread(any, map(search.is_hidden_by_rpath, search.libraries.values()))
+        by_path, needs = search.needed_by_mapped_paths(), search.libraries.values()
+        is_hidden = await asyncio.to_thread(any, map(search.is_hidden_by_rpath, needs))
+        is_hidden |= any(map(search.is_overtaken, needs))
+        is_hidden |= any(each.found.where == "site" and each.name in search.astray for each in needs)
         is_for_all_programs = self._reads_links and folder == SHARED_LINKS  # a link there would reach each of them
         if is_hidden or by_path or self._links.taken(folder, chosen) or (is_for_all_programs and linked):
             return [library.file, self._links.stub(library, [*chosen, *by_path])]
