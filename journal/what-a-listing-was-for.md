@@ -14,7 +14,7 @@
 | A job holds an input open while its user replaces it, and is then held and released | Each node knows what was read before the restore, and counts a later read only after an opening. |
 | A member picks `restart.$MEMBER.*` among those of all members | A variable stands only for its values in names that the job used or wrote. |
 | `cp *.nml` at the start and `gzip *.nc` at the end, with a new namelist in between | A pattern is dated by the uses of its names, if those are earlier than the folder's last listing. |
-| `(a + b)*t` in a Python script passed for a pattern that matches `notes.txt` | A word that looks like a product is none. |
+| `(a + b)*t` in a Python script passed for a pattern that matches `notes.txt` | A word that looks like a product or a subscript is none. |
 | `ls -l old.log`, after the user has removed that | What `ls` prints to the job's output is no test. |
 
 These options were weighed by reading, and not built.

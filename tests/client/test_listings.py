@@ -29,6 +29,7 @@ from towline.programs.name_uses import NameUses
         ("gzip out.$ID*", "shell", "", "out.1.a", "out.1.b", "out.2.a out.10.a"),
         ("./model; ls -l out/* 2>&1 || true; rm -f out/*.tmp", "shell", "out", "1.nc", "", "2.nc 2.tmp"),
         ("cat *.nml\nprint((a + b)*t)", "shell", "", "a.nml", "b.nml", "notes.txt"),
+        ("cat in.[0-9]\nprint(x[12], [path])", "shell", "", "in.1", "in.2", "x1 t"),
         ("julia tools/run.jl", "program", "tools", "run.jl a.toml", "", "b.toml"),
         ("ls -lt | head; ./model in.$1", "program", "", "in.1", "", "in.2"),
         ("ls | sort; ./model in.1", "program", "", "in.1", "", "in.2"),

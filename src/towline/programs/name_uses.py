@@ -28,7 +28,8 @@ _IDLE = re.compile(
 _NO_GLOB = re.compile(
     r"\$\(\(.*?\)\)|\$[*?]|(?<=\w)[#%]+[^{}\s]*(?=\})|\[\*\]|(?:^|;;|\bin)[ \t]*[^\s()]+\)", re.MULTILINE
 )
-_PRODUCT = re.compile(r"\w*(?:\*+[^\W_]\w*)+")  # as in `(a + b)*t`, in a program that the script runs or holds
+# As in `(a + b)*t` or `x[i]`, in a program that the script runs or holds.
+_FORMULA = re.compile(r"\w*(?:\*+[^\W_]\w*)+|(?!.*\[\d-\d\])[^*?]*")
 _QUOTED = re.compile(r"""'[^']*'|"[^"]*"|\\.""")
 _CD = re.compile(rf"\b(?:cd|pushd) +({_WORD})|\bpopd\b")
 _BACK = re.compile(r"[-./]*|\$\{?(?:SLURM_SUBMIT_DIR|PBS_O_WORKDIR|(?:OLD)?PWD)?\}?/?")
@@ -147,7 +148,7 @@ def _globs_in(code: str) -> Iterator[Glob]:
         entered = "" if _BACK.fullmatch(start) else start
         folders: tuple[str, ...] = ()
         for name in word.split("/"):
-            if re.search(r"[*?]|\[.+\]", name) and (folders or not _PRODUCT.fullmatch(name)):
+            if re.search(r"[*?]|\[.+\]", name) and (folders or not _FORMULA.fullmatch(name)):
                 yield Glob(folders, name, entered)
             if name in ("", "..", "~") or re.search(VARIABLE, name):
                 folders = ()
