@@ -33,7 +33,8 @@ SHARED = {
         "files/file_table.h": "file_table more_files new_times SLOTS... LOG_BYTES... SLOTS_PER_MARK FILTER_STEPS"
         " NO_TOKEN... USED... DOORBELL_OFF... STALE... CREATED... AFRESH SOUGHT... TIMED UNCHANGED UNLINKED_ID..."
         " WAS_OPENED...",
-        "files/call.h": "request Kind=RING OUTSIDE_CONTENT... RANK_GIVEN_NO_FILE LOCK_EXCLUSIVE... KERNELS_OWN",
+        "files/call.h": "request Kind=RING OUTSIDE_CONTENT... RANK_GIVEN_NO_FILE LOCK_EXCLUSIVE... KERNELS_OWN"
+        " ONLY_ASKS_FOR_ROOM...",
         "files/data.h": "UNFETCHED_END_AT",
         "files/guard.c": "GUARDED",
         "files/mounts.h": "mounts_header mount MOUNTS_BYTES MOUNTED...",

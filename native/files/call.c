@@ -120,9 +120,9 @@ __attribute__((noinline)) static int64_t send_with_path(struct call *call) {
     return send_to_proxy(&call->request, text, length + 1 + given);
 }
 
-static int is_of_a_sick_disk(long result) {
-    if (result >= 0) return 0;
-    return result == -ENOSPC || result == -EDQUOT || result == -EIO || result == -EROFS || result == -ESTALE;
+static int must_report(struct call *call, long result) {
+    if (!is_of_a_sick_disk(result) || call->is_disk_full || shim_level() < SINCE_ROOM_REQUESTS) return 0;
+    return call->held[0] || ((result == -EIO || result == -ESTALE) && is_failed_look(call));
 }
 
 long run(struct call *call, long (*handler)(struct call *)) {
@@ -131,8 +131,8 @@ long run(struct call *call, long (*handler)(struct call *)) {
         shim_enter();
         call->thread = 0; /* a restore changes it */
         long result = handler(call);
-        if (is_of_a_sick_disk(result) && call->held[0] && !call->is_disk_full && shim_level() >= SINCE_ROOM_REQUESTS)
-            result = need(call, (struct request){NO_ROOM, .from = -result, .detail = call->number == SYS_fallocate});
+        int detail = call->number == SYS_fallocate ? ONLY_ASKS_FOR_ROOM : 0;
+        if (must_report(call, result)) result = need(call, (struct request){NO_ROOM, .from = -result, .detail = detail});
         release(call);
         if (call->ring && send_to_proxy(&(struct request){RING}, 0, 0)) file_table->doorbell = DOORBELL_ALWAYS;
         call->ring = 0;

@@ -65,6 +65,7 @@ enum {
 enum { OUTSIDE_CONTENT, OUTSIDE_NAME, OUTSIDE_PERHAPS, OUTSIDE_NAMELESS };
 /* `to` of a request about a path; `from` is then the rank. Earlier releases also send 3 to 5 for files. */
 enum { RANK_GIVEN = 1, RANK_GIVEN_NO_FILE };
+enum { ONLY_ASKS_FOR_ROOM = 1, WRITE_WAS_LOST }; /* `detail` of NO_ROOM, whose `from` is the error */
 enum { LOCK_EXCLUSIVE = 1, LOCK_WHOLE_FILE = 2 };
 enum { SHARED_MAPPING, SPECIAL_FILE, NAMING_NAMELESS, TOO_MANY_FILES };
 struct request {
@@ -147,6 +148,12 @@ long run_read(struct call *), on_resize(struct call *), on_touch(struct call *);
 long on_seek(struct call *), on_map(struct call *), on_bypass(struct call *);
 long on_sync(struct call *);
 long run_protect(struct call *), run_remap(struct call *);
+/* disk_faults.c */
+int is_of_a_sick_disk(long result);
+/* For a call that has failed: whether it only reads, and on the disk of the job's files. */
+__attribute__((noinline)) int is_failed_look(const struct call *call);
+/* For any call, if the disk `has_late_errors`. */
+__attribute__((noinline)) void flush_before_closing(const struct call *call);
 /* write_runs.c */
 void forget_descriptors(void), note_own_pid(void);
 uint64_t descriptor_generation(void); /* grows with each forget_descriptors, and so at a restore */
@@ -204,6 +211,8 @@ long run_stat(struct call *);
 long on_list(struct call *);
 /* view.c */
 int hides_link(const char *path);
+/* Gives a link of the job's the size of the text that `readlink` shows. */
+__attribute__((noinline)) void show_link_size(int at, const char *path, struct stat *status);
 long on_readlink(struct call *), on_getcwd(struct call *);
 
 #endif

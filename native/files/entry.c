@@ -250,6 +250,8 @@ static long perform_cancellable(struct call *call) {
     return result;
 }
 
+static long on_second_try(struct call *call) { return perform(call); }
+
 static int is_look(long number) {
     return number == SYS_openat || number == SYS_newfstatat || number == SYS_statx || number == SYS_execve ||
            number == SYS_access || number == SYS_faccessat || number == SYS_faccessat2;
@@ -260,6 +262,7 @@ __attribute__((always_inline)) static inline long make_mapped_call(struct call *
     int changes_descriptors = number == SYS_close || number == SYS_close_range || number == SYS_dup2 ||
                               number == SYS_dup3 || (number == SYS_fcntl && (int)call->arg[1] == F_SETFL);
     if (changes_descriptors) forget_descriptors();
+    if ((changes_descriptors || number == SYS_exit_group) && file_table->has_late_errors) flush_before_closing(call);
     int is_noted_first = number == SYS_execve || number == SYS_chdir;
     if (is_noted_first && file_table->has_rivals) note_use(call, 0);
 again:;
@@ -269,6 +272,8 @@ again:;
         result = shim_execute((char *)call->arg[0], (char *)call->arg[3], (char **)call->arg[1], (char **)call->arg[2]);
     } else if (result == PASS) {
         call->result = result = call->cancels && may_have_threads() ? perform_cancellable(call) : perform(call);
+        if ((result == -EIO || result == -ESTALE) && is_failed_look(call)) /* so that no cut comes before its report */
+            call->result = result = run(call, on_second_try);
         int may_be_outside = number == SYS_openat && !call->is_in_mount && !(call->arg[2] & (O_PATH | O_DIRECTORY));
         if (may_be_outside && result >= 0 && is_of_another_process(result, (char *)call->arg[1]))
             result = SYS(close, result) ?: -EACCES;

@@ -103,6 +103,7 @@ static long on_stat(struct call *call) {
         if (file_table->has_rivals && (result = note_status_seen(call, entry))) return result;
         if (S_ISREG(status->st_mode) && (result = mend_if_torn(call, entry, status->st_size))) return result;
         if ((result = count_blocks(call, entry, status))) return result;
+        if (S_ISLNK(status->st_mode)) show_link_size(call->arg[0], (char *)call->arg[1] ?: "", status);
         show_own(entry, status, &birth);
     } else {
         result = identify(call, call->arg[0], (char *)call->arg[1] ?: "", status, &entry);

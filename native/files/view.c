@@ -21,6 +21,14 @@ long on_getcwd(struct call *call) {
     return length + 1;
 }
 
+void show_link_size(int at, const char *path, struct stat *status) {
+    char text[PATH_MAX];
+    long length = SYS(readlinkat, at, path, text, sizeof text);
+    if (length != status->st_size || *text != '/') return;
+    status->st_size = show_path(text, length, text, sizeof text);
+    if (status->st_size != length) status->st_blocks = 0;
+}
+
 long on_readlink(struct call *call) {
     char target[PATH_MAX];
     long *a = call->arg, room = a[3] > INT_MAX ? INT_MAX : a[3];

@@ -11,6 +11,7 @@ import pytest
 
 from tests.files.nodes import running_job
 from towline.pilot.contracts import CannotCut
+from towline.pilot.files import workspace
 from towline.pilot.files.cuts import frozen as cuts
 
 BYTES = 40 << 20  # of 64 MiB
@@ -62,9 +63,9 @@ def test_a_disk_that_holds_the_file_once_is_enough(tmp_path, case):
     subprocess.run(command, cwd=Path(__file__).parents[2], check=True, timeout=300)
 
 
-FAIL_PWRITE = """
+FAIL_CALL = """
 import ctypes, struct
-steps = (0x20, 0, 0, 0), (0x15, 0, 1, 18), (6, 0, 0, 0x50000 | number), (6, 0, 0, 0x7FFF0000)
+steps = (0x20, 0, 0, 0), (0x15, 0, 1, call), (6, 0, 0, 0x50000 | number), (6, 0, 0, 0x7FFF0000)
 text = ctypes.create_string_buffer(b''.join(struct.pack('HBBI', *step) for step in steps))
 prctl = ctypes.CDLL(None).prctl
 assert prctl(38, 1, 0, 0, 0) == prctl(22, 2, struct.pack('HP', len(steps), ctypes.addressof(text)), 0, 0) == 0
@@ -76,9 +77,43 @@ async def test_a_write_that_the_disk_refuses_stops_the_incarnation_though_there_
     async with running_job(tmp_path) as job:
         (a,) = await job.start(1)
         await a("fd = os.open('day', os.O_CREAT | os.O_WRONLY)")
-        await a(FAIL_PWRITE, number=code)
+        await a(FAIL_CALL, call=18, number=code)
         assert (await a.attempt("os.pwrite(fd, b'unchecked', 0)")).errno == code
         assert os.strerror(code) in job.breaks.pop() and not job.failures
+
+
+LOOKS = [(17, "os.pread(fd, 1, 0)"), (257, "os.open('day', 0)"), (262, "os.stat('day')"), (217, "os.listdir()")]
+
+
+@pytest.mark.parametrize(("call", "look"), LOOKS)
+async def test_a_read_that_the_disk_refuses_stops_the_incarnation_unless_the_file_is_a_sites(tmp_path, call, look):
+    (outside := tmp_path / "outside").mkdir()
+    (outside / "day").write_text("1")
+    async with running_job(tmp_path) as job:
+        (a,) = await job.start(1)
+        await a.shell("echo 1 > day")
+        for process, folder, breaks in ((await job.process(0), str(outside), 0), (a, ".", 1)):
+            await process("os.chdir(folder); fd = os.open('day', 0)", folder=folder)
+            await process(FAIL_CALL, call=call, number=errno.EIO)
+            assert (await process.attempt(look)).errno == errno.EIO
+            assert len(job.breaks) == breaks and not job.failures
+        job.breaks.clear()
+
+
+@pytest.mark.parametrize("end", ["os.close(fd)", "os.dup2(0, fd)", "os.closerange(fd, fd + 9)", "os._exit(0)"])
+async def test_a_write_that_the_disk_refuses_only_at_close_stops_the_incarnation(tmp_path, monkeypatch, end):
+    monkeypatch.setattr(workspace, "is_local", lambda _: False)
+    async with running_job(tmp_path) as job:
+        (a,) = await job.start(1)
+        await a.shell("echo 1 > day; cat day > copy")
+        await a("fd = os.open('day', os.O_RDONLY); other = os.open('/dev/null', os.O_WRONLY)")
+        in_child = "if not os.fork():\n try: exec(fail); exec(end)\n finally: os.kill(os.getpid(), 9)\nos.wait()"
+        for breaks in (0, 1):
+            await a(in_child, fail=FAIL_CALL, end=end, call=3, number=errno.EDQUOT)
+            assert min(len(job.breaks), 1) == breaks and not job.failures
+            await a("fd = os.open('day', os.O_WRONLY); os.write(fd, b'2')")
+        assert os.strerror(errno.EDQUOT) in job.breaks[0]
+        job.breaks.clear()
 
 
 async def main(directory, case):

@@ -5,6 +5,7 @@ import errno
 import fcntl
 import itertools
 import os
+import re
 import shlex
 import shutil
 import signal
@@ -375,3 +376,39 @@ async def test_a_static_program_sees_the_ids_of_the_ranks_first_account(job):
     owner.publish(RunPath(Path(job.environment(0)["TOWLINE_RUN_DIR"])), 0, (4242, 4343))
     script = "touch f; busybox id -u; busybox id -g; busybox stat -c %u:%g f; busybox chown 4242:4343 /dev/stdout"
     assert await a.shell(f"{script}; busybox whoami") == f"4242\n4343\n4242:4343\n{name}"
+
+
+@new_kernel
+@pytest.mark.parametrize("nodes", [1, 2])
+@pytest.mark.parametrize("redirection", ["2>>log", "2>log"])
+async def test_what_the_loader_and_the_c_library_print_reaches_a_file_of_the_jobs(job, tmp_path, nodes, redirection):
+    source = "#include <stdlib.h>\nint main(void) { void *volatile twice = malloc(8); free(twice); free(twice); }"
+    subprocess.run(["cc", "-xc", "-", "-o", tmp_path / "faulty"], input=source, text=True, check=True)
+    processes = await job.start(nodes)
+    await processes[-1].shell("echo first >> log")
+    steps = f"echo before >&2; LD_PRELOAD=$LD_PRELOAD:absent.so /bin/true; {tmp_path}/faulty || echo after >&2"
+    await processes[0].shell(f"{{ {steps}; }} {redirection}")
+    await processes[-1].shell("echo last >> log")
+    text = await processes[-1].shell("cat log")
+    words = ["first"] * (">>" in redirection) + ["before", "cannot be preloaded", "double free", "after", "last"]
+    assert re.fullmatch(".*".join([*words, ""]), text, re.DOTALL) and "\0" not in text
+    assert (await job.fetch(await job.cut()) / "log").read_text() == text
+
+
+LOCATE = r"""
+#include <stdio.h>
+#include <stdlib.h>
+#include <unistd.h>
+int main(void) {
+    char text[4096] = "";
+    readlink("forcing", text, sizeof text);
+    printf("%s %s %s %s", text, getcwd(0, 0), realpath("forcing/wind", 0), realpath("era5/wind", 0));
+}
+"""
+
+
+async def test_a_static_program_is_told_the_submitters_paths(job, tmp_path, kernel):
+    subprocess.run(["cc", "-xc", "-", "-static", "-o", tmp_path / "locate"], input=LOCATE, text=True, check=True)
+    (a,) = await job.start(1)
+    said = await a.shell(f"mkdir era5; touch era5/wind; ln -s $PWD/era5 forcing; {tmp_path}/locate")
+    assert said.split() == [f"{job.inputs}{rest}" for rest in ("/era5", "", "/era5/wind", "/era5/wind")]

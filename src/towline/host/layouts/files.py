@@ -64,6 +64,8 @@ RANK_GIVEN_NO_FILE = 2
 LOCK_EXCLUSIVE = 1
 LOCK_WHOLE_FILE = 2
 KERNELS_OWN = 18446744073709551615
+ONLY_ASKS_FOR_ROOM = 1
+WRITE_WAS_LOST = 2
 UNFETCHED_END_AT = 33
 GUARDED = 800
 MOUNTS_BYTES = 67108864
@@ -238,7 +240,8 @@ class FileTable(ctypes.Structure):
         ("layings", ctypes.c_int64),
         ("deferred_names", ctypes.c_uint32 * 2097152),
         ("has_rivals", ctypes.c_uint64),
-        ("_padding_225198672", ctypes.c_uint8 * 3504),
+        ("has_late_errors", ctypes.c_uint64),
+        ("_padding_225198680", ctypes.c_uint8 * 3496),
     ]
 
 

@@ -59,6 +59,7 @@ from towline.pilot.files.replica.inode_records import InodeRecords
 from towline.pilot.files.replica.model import Inode
 from towline.pilot.files.replica.mounts import COPY
 from towline.pilot.files.replica.replica import Replica
+from towline.pilot.files.replica.watches import is_local
 from towline.pilot.files.requests.content_requests import ContentRequests
 from towline.pilot.files.requests.mending import Mending
 from towline.pilot.files.requests.name_requests import lay_out_for
@@ -69,6 +70,7 @@ from towline.pilot.files.requests.running import Running
 from towline.pilot.files.requests.turn_requests import TurnRequests
 from towline.pilot.files.tracing import filters
 from towline.pilot.files.tracing.glibc_calls import SYSTEMS_LOADER, GlibcCalls
+from towline.pilot.files.tracing.glibc_messages import GlibcMessages
 from towline.pilot.files.tracing.guard import Guard
 from towline.pilot.files.tracing.raw_calls import RawCalls
 from towline.pilot.files.tracing.raw_paths import Finder, RawPaths
@@ -102,6 +104,7 @@ class Workspace:
         replica = self._replica = Replica(
             root, file_table, InodeRecords(context.launch.incarnation.epoch, context.node)
         )
+        file_table.header.has_late_errors = not is_local(replica.root_fd)
         self._all_ask = filters.can_notify() and context.launch.level >= Since.DEFERRED_FILES
         replica.deferred.is_allowed = self._all_ask
         cuts = self._cuts = Cuts(context, replica, self._on_error)
@@ -141,9 +144,8 @@ class Workspace:
             **TurnRequests(file_table, self._token, self._locks, self._deadlocks).handlers,
             **OutsideRequests(replica, self._outside, self._inputs, self._identities).handlers,
         }
-        guard = Guard(
-            replica, self._outside, self._raw_paths, self._raw_calls, tracer, self._content_requests.bring, tasks
-        )
+        messages, bring = GlibcMessages(replica, self._token, self._claims.recall), self._content_requests.bring
+        guard = Guard(replica, self._outside, self._raw_paths, self._raw_calls, tracer, messages, bring, tasks)
         self._requests = Requests(context, replica, exchange, guard, handlers, tasks)
         self._laying_out: asyncio.Future[LaidOut] | None = None
         self._closed = False

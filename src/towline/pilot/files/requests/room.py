@@ -4,6 +4,7 @@ import errno
 import os
 import shutil
 
+from towline.host.layouts.files import ONLY_ASKS_FOR_ROOM, WRITE_WAS_LOST
 from towline.pilot.files.coherence.unlinked import Unlinked
 from towline.pilot.files.cuts.frozen import Cuts
 from towline.pilot.files.errors import CannotFollow, disk_is_full
@@ -29,16 +30,19 @@ class Room:
         """A program may not check its writes, and would complete with less than on the submitter's disk.
 
         So the job fails on a full disk, and restarts after any other error of the disk's, which `start` gives. A call
-        that only asks for room, as `detail` says, just gets its error.
+        that only asks for room just gets its error, and a write that was lost cannot be tried again.
         """
         code = request.start or errno.ENOSPC
+        if request.detail == WRITE_WAS_LOST:
+            self._report(code)
+            return -code
         if await self._unlinked.free_now():
             return None
         took_room = [await frozen.yield_room(self._unlinked.files()) for frozen in self._cuts.frozen[:]]
         if any(took_room):
             await self._unlinked.free_now()
             return None
-        if not request.detail:
+        if request.detail != ONLY_ASKS_FOR_ROOM:
             self._report(code)
         return -errno.ENOSPC  # the process tries once more
 
@@ -47,4 +51,4 @@ class Room:
         if code == errno.ENOSPC and shutil.disk_usage(root).free < _FULL_BELOW_BYTES:
             self._cuts.on_error(CannotFollow(disk_is_full(root)))
         else:
-            self._cuts.context.break_off(f"a write to the disk of {root} failed: {os.strerror(code)}")
+            self._cuts.context.break_off(f"a read or a write on the disk of {root} failed: {os.strerror(code)}")

@@ -32,6 +32,7 @@ from towline.pilot.files.tracing.filters import (
     PathArguments,
     only_looks,
 )
+from towline.pilot.files.tracing.glibc_messages import GlibcMessages
 from towline.pilot.files.tracing.raw_calls import RawCalls
 from towline.pilot.files.tracing.raw_paths import RawPaths, path_given, resolve
 from towline.pilot.files.tracing.tracer import Tracer
@@ -70,11 +71,12 @@ class Guard:
         paths: RawPaths,
         calls: RawCalls,
         tracer: Tracer,
+        messages: GlibcMessages,
         bring: Callable[[int, bool], Awaitable[None]],
         tasks: Tasks,
     ) -> None:
         self._replica, self._outside, self._paths, self._tasks = replica, outside, paths, tasks
-        self._calls, self._tracer = calls, tracer
+        self._calls, self._tracer, self._messages = calls, tracer, messages
         self._bring = bring  # a file by its id, and whether to keep it current
         self._listeners: set[int] = set()  # one for each process that was started or restored, with its children
         # A listener polls as failed if a signal comes at the wrong moment, and uvloop would then never poll it again.
@@ -107,7 +109,13 @@ class Guard:
     async def _answer(
         self, listener: int, notice: int, thread: int, address: int, number: int, arguments: Sequence[int]
     ) -> None:
-        error = errno.EIO
+        error, is_answered = errno.EIO, False
+
+        def respond(error: int) -> bool:
+            nonlocal is_answered
+            was_waiting, is_answered = not is_answered and listener in self._listeners, True
+            return was_waiting and _respond(listener, _RESPONSE.pack(notice, 0, -error, 0 if error else _GO_ON))
+
         if number in CHANGES_DIRECTORY:
             self._replica.file_table.header.has_raw_chdir = True
         try:
@@ -124,6 +132,10 @@ class Guard:
                     await self._replica.expect_raw_users()
                 error = 0
                 return
+            if file_id := self._messages.file_written(thread, address, number, arguments):
+                await self._messages.follow(thread, file_id, number, arguments, lambda: respond(0))
+                error = 0
+                return
             changes = number not in CHANGES_DIRECTORY and not only_looks(number, arguments)
             refusal = await self._judge(thread, Call(number), arguments) if changes else 0
             error = refusal or await self._judge_path(thread, address, number, arguments)
@@ -132,8 +144,7 @@ class Guard:
         except OSError:  # the process has gone, or the call is about to fail by itself
             error = 0
         finally:
-            if listener in self._listeners:
-                _respond(listener, _RESPONSE.pack(notice, 0, -error, 0 if error else _GO_ON))
+            respond(error)
 
     def _may_be_inside(self, thread: int, where: PathArguments | None, arguments: Sequence[int]) -> bool:
         """With no `where`, the first argument is a descriptor."""
@@ -196,13 +207,14 @@ class Guard:
         await self._bring(file_id, maps)
 
 
-def _respond(listener: int, response: bytes) -> None:
-    """Python does not repeat an ioctl that a signal has broken off, and the process would wait for ever."""
-    with contextlib.suppress(FileNotFoundError):  # it waits no more
+def _respond(listener: int, response: bytes) -> bool:
+    """False if the process waits no more. Python does not repeat an ioctl that a signal has broken off."""
+    with contextlib.suppress(FileNotFoundError):
         while True:
             with contextlib.suppress(InterruptedError):
                 fcntl.ioctl(listener, _RESPOND, response)
-                return
+                return True
+    return False
 
 
 def _changed_paths(

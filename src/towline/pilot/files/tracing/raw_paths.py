@@ -55,6 +55,11 @@ class RawPaths:
         """Whether this node's filters kill a call that they would otherwise hand to the guard."""
         return bool(self._replica.file_table.header.unwatched)
 
+    def as_submitted(self, returned: bytes) -> bytes:
+        """For a path that the kernel returns. The top of the files keeps its name, or /dev/fd/800 would loop."""
+        shown = self._replica.mounts.shown_path(returned)
+        return shown if returned.endswith(shown) and shown else returned
+
     async def detour(self, thread: int, address: int, number: int, arguments: Sequence[int]) -> Detour | None:
         """None if the call at `address` is right as it is. Raises Unmapped, or OSError with an error for the call."""
         mounts, where = self._replica.mounts, PATH_CALLS[number]

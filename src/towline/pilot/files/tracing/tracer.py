@@ -52,6 +52,8 @@ _MMAP, _GETPID, _SYSCALL_BYTES = 9, 39, 2
 _SIGACTION, _KILL, _FCNTL, _PIDFD_SEND_SIGNAL, _OPENS = 13, 62, 72, 424, (2, 257)
 _SIGNAL_AT = {_KILL: 1, 200: 1, 234: 2}  # by call: also tkill and tgkill
 _STARTS = (56, 57, 58, EXECVE, 435)  # clone, fork, vfork and clone3
+_GETCWD = 79
+_PATH_RETURNED_AT = {_GETCWD: 0, 89: 1, 267: 2}  # by call: also readlink and readlinkat. The buffer's size follows
 _NOT_YET_MADE = -errno.ENOSYS  # the result register, at the stop before a call
 _TO_BE_MADE_AGAIN = -512  # ERESTARTSYS
 _ARGUMENTS = ("rdi", "rsi", "rdx", "r10", "r8", "r9")
@@ -260,6 +262,8 @@ class _Family:
             self._after_call[thread] = _aim(thread, registers, self._members)
         elif registers.number in PATH_CALLS:
             self._before_call(thread, registers)
+        elif registers.number == _GETCWD:
+            self._after_call[thread] = lambda after: self._show_path(thread, after, _GETCWD, arguments)
         elif self._owner and (changed := self._owner.host_arguments(registers.number, arguments)):
             _set_arguments(registers, changed)
             self._after_call[thread] = lambda after: _set_arguments(after, arguments)
@@ -302,7 +306,25 @@ class _Family:
             return self._fail_call(thread, registers, getattr(error, "errno", None) or errno.EIO)
         if only_looks(before.number, arguments) and self._paths.is_unwatched:  # or the filter may kill it
             registers.r9 = MARK
-        self._after_call[thread] = lambda after: _set_arguments(after, arguments)
+
+        def put_back(after: _Registers) -> None:
+            _set_arguments(after, arguments)
+            if before.number in _PATH_RETURNED_AT:
+                self._show_path(thread, after, before.number, arguments)
+
+        self._after_call[thread] = put_back
+
+    def _show_path(self, thread: int, after: _Registers, number: int, arguments: Sequence[int]) -> None:
+        """Makes the path that a call has returned the submitter's, unless its buffer may have cut it short."""
+        address, room_bytes, *_ = arguments[_PATH_RETURNED_AT[number] :]
+        if after.rax <= 0 or (number != _GETCWD and after.rax == room_bytes):
+            return
+        with contextlib.suppress(OSError), open(f"/proc/{thread}/mem", "r+b", buffering=0) as memory:
+            returned = os.pread(memory.fileno(), after.rax, address)
+            shown = self._paths.as_submitted(returned.rstrip(b"\0")) + b"\0" * (number == _GETCWD)
+            if shown != returned:  # a program may count on the zeros that it had put behind the text
+                os.pwrite(memory.fileno(), shown.ljust(len(returned), b"\0"), address)
+                after.rax = len(shown)
 
     def _fail_call(self, thread: int, registers: _Registers, error: int) -> None:
         registers.number = _GETPID
