@@ -82,3 +82,19 @@ def test_a_refusal_needs_a_recent_fault(scene, code):
     scene.wait(80)
     with pytest.raises(Breach, match="a sound submission was refused"):
         scene.checker.answered(scene.users[0], Refusal("no", code))
+
+
+def test_a_vanished_manifest_spares_only_what_its_own_root_may_have_named():
+    scene = Scene("ab", compute="b")
+    scene.destroy(scene.record(job := scene.cancel_with_one_copy()).exit.root)
+    scene.faults.strike("storage_full", "a", 0)
+    scene.until(lambda: scene.record(job).outcome)
+    scene.settle()
+    other = scene.submit(steps=5)
+    scene.until(lambda: scene.record(other).outcome)
+    scene.settle()
+    for server in (server for servers in scene.stores.servers.values() for server in servers):
+        server.disk.database.execute("INSERT INTO checked_facts (key, value) VALUES ('missed/another root', 1e9)")
+    needed = scene.checker._commits.history.needed
+    scene.checker._commits.history.needed = lambda: [each for each in needed() if each[0] != other]
+    assert "chunks that nothing needs" in scene.checker.untidy()

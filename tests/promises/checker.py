@@ -3,13 +3,14 @@
 import functools
 import itertools
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from typing import NamedTuple
 
-from tests.promises.blows import signals_s, spans_of_blows
+from tests.promises.blows import signals_s, spans_of_blows, unexplained_exits
 from tests.promises.coupled_rules import coupled_breaches
 from tests.promises.delivering_rules import delivering_breaches, is_delivering
 from tests.promises.drifting_rules import drifting_breaches
+from tests.promises.record import AGAIN
 from tests.promises.refusal_rules import false_errors
 from tests.promises.steering_rules import steering_breaches
 from tests.promises.workload import digest, own_input
@@ -31,7 +32,8 @@ def judge(record):
     for submission in record.all("submitting"):
         job = JobRules(record, submission)
         rules = job.never_lost, job.ends_rightly, job.epochs_are_unique, job.whole_gangs, job.never_split, job.messages
-        rules += job.placed_whole, job.durable, job.resumes_from_newest, job.right_output, job.right_so_far
+        rules += job.placed_whole, job.started_as_placed, job.durable, job.resumes_from_newest
+        rules += job.right_output, job.right_so_far
         for rule in (*rules, *(functools.partial(each, record, submission) for each in _USERS_RULES)):
             firsts = {}
             for promise, text in rule():
@@ -59,12 +61,8 @@ def _the_rest(record):
     for log in (record.directory / "lab" / "logs").glob("coordinator-*"):
         for host in set(re.findall(r"node (\S+) at \S+ rests: it is slow", log.read_text(errors="replace"))) - slowed:
             yield f"{host} was taken for a slow node"
-    filled = [event for event in record.lab_events if event.event == "fault" and "full" in event.kind]
-    for event in record.lab_events:
-        if event.event == "daemon exited" and not event.expected:
-            during = [fault for fault in filled if 0 <= event.at_s - fault.at_s <= (fault.duration_s or 1e9) + 5]
-            if not any(fault.targets[0] in event.daemon for fault in during):
-                yield f"{event.daemon} exited by itself with {event.status} at {event.at_s:.1f}"
+    for event in unexplained_exits(record):
+        yield f"{event.daemon} exited by itself with {event.status} at {event.at_s:.1f}"
 
 
 class JobRules:
@@ -163,6 +161,26 @@ class JobRules:
             if sum(incarnation["sites"].values()) != self.submission.ranks:
                 yield 2, f"its epoch {incarnation['epoch']} was placed in part: {incarnation['sites']}"
 
+    def started_as_placed(self):
+        """Each start of a rank needs an incarnation of its own on that node. Only a job's end shows them all."""
+        if self.last["state"] not in ENDED or self._may_have_forgotten_moves():
+            return
+        placed = {}
+        for job in {self.name, self.name.removesuffix(AGAIN)}:  # a rerun shares its notes
+            for each in (each for seen in self.record.all("status", job) for each in seen.status["incarnations"]):
+                placed.setdefault((job, each["epoch"]), each.get("nodes"))  # an old one may have dropped their names
+        for (rank, host), starts in Counter((each.rank, each.host) for each in self.processes).items():
+            if starts > (times := sum(not nodes or host in nodes for nodes in placed.values())):
+                yield 2, f"rank {rank} started {starts} times on {host}, where its job was placed {times} times"
+
+    def _may_have_forgotten_moves(self):
+        events = self.record.lab_events
+        started = {each.daemon for each in events if each.event == "daemon started"}
+        coordinators = [name for name in started if name.startswith("coordinator")]
+        losses = [each for each in events if each.event == "fault" and each.kind in ("wipe", "rewind", "disk_damaged")]
+        struck = [getattr(each, "targets", None) for each in losses if each.at_s > self.submission.at_s]
+        return coordinators in struck or self._lost_lone_disk(self.submission.at_s, self.record.end_s)
+
     def whole_gangs(self):
         ended = self._noted("e")  # a rank that was cut after its last note makes no other
         for process in self.processes:
@@ -186,9 +204,8 @@ class JobRules:
         hosts = self._hosts(process)
         own_s = [event.at_s for event in self.record.all("cancelling", self.name)]
         own_s += [note.at_s for each in self.processes for note in each.notes if note.kind == "f"]
-        blows_s = [(at_s, at_s) for at_s in own_s] + list(
-            spans_of_blows(self.record, hosts, reads_stores=bool(process.parent))
-        )
+        blows_s = [(at_s, at_s) for at_s in own_s]
+        blows_s += spans_of_blows(self.record, hosts, reads_stores=bool(process.parent), process=process)
         blows_s += [(at_s, at_s + LAUNCH_S) for at_s in signals_s(self.record, hosts)]
         return any(start_s < late_s and early_s < end_s for start_s, end_s in blows_s)
 
@@ -230,6 +247,7 @@ class JobRules:
         """A gang is live from its first note until it last asks for a message and gets one.
 
         What a rank sends to itself does not count: MPICH copies that inside the process, and Towline never sees it.
+        A gang that gets no message may be an older one that thawed late, unless it was restored from this one.
         """
         lives = []
         for gang in self.gangs:
@@ -239,6 +257,10 @@ class JobRules:
         for (old, until_s, last), (new, _, _) in itertools.combinations(lives, 2):
             if until_s > new[0].born_s and {each.rank for each in old} & {each.rank for each in new}:
                 text = f"{last} got a message at {until_s:.3f}, though {new[0]} of a newer gang had started"
+                yield from ((2, text), (5, text))
+        for (old, until_s, last), heir in itertools.product(lives, self.processes):
+            if until_s > heir.born_s and heir.parent in old:
+                text = f"{last} got a message at {until_s:.3f}, though {heir} had gone on from its gang's checkpoint"
                 yield from ((2, text), (5, text))
 
     def messages(self):
@@ -260,7 +282,7 @@ class JobRules:
     def _kept_until_s(self, audit):
         """When the root was last known to be one that must be kept."""
         shown = [each for each in self.seen if _root(each.status) == audit.root]
-        kept = 1 if self.record.all("quota") else 2  # the older checkpoint may have to make room
+        kept = 1 if audit.what == "checkpoint" and self._has_made_room(_newest(shown[0].status)) else 2
         for each in self.seen:
             if audit.what != "output" and each.status["state"] in ENDED:
                 return each.unchanged_until_s
@@ -277,6 +299,13 @@ class JobRules:
             if audit.what == "checkpoint" and _newest(each.status) >= _newest(shown[0].status) + kept:
                 return each.unchanged_until_s
         return min(self.removed_s, self.record.all("listed")[-1].asked_s)
+
+    def _has_made_room(self, number):
+        """Under a quota, a job's history names the first checkpoint that goes early, and not those after it."""
+        lines = [line for each in self.record.all("history", self.name) for line in each.lines]
+        freed = [re.match(r"checkpoint (\d+) makes room", text) for kind, text in lines if kind == "freed"]
+        has_gap = any(kind == "gap" for kind, _ in lines)
+        return self.record.all("quota") and (has_gap or any(int(each[1]) <= number for each in freed if each))
 
     def _has_completed(self, seen):
         """As the manual defines that, although it is shown only after the delivery. Its output is audited by itself."""

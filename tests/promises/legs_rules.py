@@ -52,11 +52,9 @@ class _Leg(JobRules):
         if any(not ends or process.born_s < ends[0].unchanged_until_s for process in self.processes):
             yield 0, f"it started before {earlier} had ended"
 
-    def ends_rightly(self):
+    def _explains(self, reason):
         """Only the loss of both copies of a file of its dataset may fail it, and its reason must then name the file."""
-        lost = [each.file for each in self.record.all("spoiled everywhere", self.member.job)]
-        if self.last["state"] != "failed" or not any(file in self.last["reason"] for file in lost):
-            yield from super().ends_rightly()
+        return any(each.file in reason for each in self.record.all("spoiled everywhere", self.member.job))
 
     def right_output(self):
         [stock] = self.record.all("stock leg", self.name)
@@ -92,6 +90,8 @@ class _Leg(JobRules):
             events = [each for seen in self.record.all("status", put.job) for each in seen.status.get("events", ())]
             states = {event["state"] for event in events if event["what"] == put.file}
             allowed = {1} if put.accepted or "done" in states else {0} if "missed" in states else {0, 1}
+            if not put.accepted and (put.code == "not_placed" or "nothing was put" in put.text):
+                allowed = {0}  # any other error leaves the outcome open
             if times not in allowed:
                 yield 0, f"the put of {put.file} took effect {times} times, and not {sorted(allowed)}"
 

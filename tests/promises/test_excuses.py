@@ -4,9 +4,10 @@ from types import SimpleNamespace as Event
 
 import pytest
 
+from tests.promises.blows import unexplained_exits
 from tests.promises.checker import JobRules
 from tests.promises.delivering_rules import redone_in, repeated_in, strays_in, unfinished_in
-from tests.promises.legs_rules import has_index_of_uncounted_work
+from tests.promises.legs_rules import _Leg, has_index_of_uncounted_work
 from tests.promises.notes import Note, Process
 from tests.promises.refusal_rules import false_errors
 from tests.promises.steering_rules import owed_steps
@@ -16,8 +17,8 @@ SEALED = ".towline-delivery/earlier-jobs/pieces/04ff"
 LEDGER = ".towline-delivery/owner/ledger"
 
 
-def record_of(events, lab_events=(), processes=()):
-    notes = Event(processes=dict(enumerate(processes)), gangs=list)
+def record_of(events, lab_events=(), processes=(), gangs=()):
+    notes = Event(processes=dict(enumerate(processes)), gangs=lambda: gangs)
     return Event(
         all=lambda event, job=None: events.get(event, []), notes=lambda job: notes, lab_events=lab_events, end_s=999
     )
@@ -151,11 +152,125 @@ def test_a_loss_excuses_only_the_roots_that_it_may_have_touched(kind, chunks, is
 )
 def test_only_a_fault_that_reaches_its_nodes_excuses_a_part_of_a_gang(blow, is_restored, is_breach):
     nodes = {"earlier": ["node-c-0"], "own": ["node-b-0"]}
-    started = [Event(event="started", pilot=pilot, machines=machines) for pilot, machines in nodes.items()]
+    started = [Event(event="started", pilot=pilot, machines=machines, at_s=0) for pilot, machines in nodes.items()]
     placed = [{"epoch": epoch, "nodes": ["node-a-0", *more]} for epoch, more in enumerate(nodes.values(), 1)]
     events = {"status": [seen(99, "running", incarnations=placed)], blow.event: [blow]}
     record = record_of(events, [*started, blow], [process(100, "i", process(1, "i") if is_restored else None)])
     assert any(rules_for(record).whole_gangs()) == is_breach
+
+
+@pytest.mark.parametrize(
+    ("earlier_nodes", "next_s", "is_breach"),
+    [(["node-a-0"], 99, True), (["node-a-0"], 101, False), (["node-a-0", "node-a-1"], 99, False)],
+)
+def test_the_end_of_an_earlier_pilot_on_its_node_excuses_no_part_of_a_gang(earlier_nodes, next_s, is_breach):
+    lab_events = [
+        Event(event="started", pilot="earlier", machines=earlier_nodes, at_s=0),
+        fault("kill_pilot", "earlier", at_s=next_s - 0.5),
+        Event(event="ended", pilot="earlier", ending="killed", at_s=next_s - 0.5),
+        Event(event="started", pilot="next", machines=["node-a-0"], at_s=next_s),
+    ]
+    statuses = [seen(99, "running", incarnations=[{"epoch": 2, "nodes": ["node-a-0", "node-a-1"]}])]
+    record = record_of({"status": statuses}, lab_events, [process(100, "i")])
+    assert any(rules_for(record).whole_gangs()) == is_breach
+
+
+@pytest.mark.parametrize(
+    ("placements", "coordinators", "is_breach"),
+    [
+        ([["node-a-0"], ["node-a-0"]], "abc", False),
+        ([[], ["node-a-0"]], "abc", False),
+        ([["node-a-0"], ["node-b-0"]], "abc", True),
+        ([["node-a-0"]], "abc", True),
+        ([["node-a-0"]], "a", False),
+    ],
+)
+def test_only_a_lone_coordinators_lost_disk_excuses_a_start_that_was_never_placed(placements, coordinators, is_breach):
+    lab_events = [Event(event="daemon started", daemon=f"coordinator-{site}-0") for site in coordinators]
+    placed = [{"epoch": epoch, "nodes": nodes} for epoch, nodes in enumerate(placements, 1)]
+    events, lives = {"status": [seen(200, "completed", incarnations=placed)]}, [process(1, "i"), process(100, "i")]
+    record = record_of(events, [*lab_events, fault("wipe", "coordinator-a-0")], lives)
+    assert any(rules_for(record).started_as_placed()) == is_breach
+
+
+@pytest.mark.parametrize(
+    ("born_s", "is_heir", "is_breach"), [(10.4, True, True), (11, True, False), (10.4, False, False)]
+)
+def test_a_gang_is_over_once_its_heir_has_run_even_if_that_gets_no_message(born_s, is_heir, is_breach):
+    old = process(10, "r")
+    new = process(born_s, "s", old if is_heir else None)
+    assert any(rules_for(record_of({}, [], [old, new], [[old], [new]])).never_split()) == is_breach
+
+
+@pytest.mark.parametrize(
+    ("quota", "lines", "is_breach"),
+    [
+        (True, [("freed", "checkpoint 1 makes room at b; while that is short, only the newest is kept")], False),
+        (True, [("freed", "checkpoint 2 makes room at b; while that is short, only the newest is kept")], True),
+        (True, [("checkpointed", "checkpoint 1 is durable at a and b")], True),
+        (True, [("gap", "9 older lines are left out")], False),
+        (False, [("freed", "checkpoint 1 makes room at b; while that is short, only the newest is kept")], True),
+    ],
+)
+def test_a_quota_excuses_the_older_checkpoint_only_once_the_job_has_had_to_make_room(quota, lines, is_breach):
+    statuses = [
+        seen(11, "running", "cut", {"root": "cut"}),
+        seen(21, "running", "next", {"root": "next"}, checkpoints=[{"number": 2}]),
+        seen(31, "failed"),
+    ]
+    events = {"audited": [audit_of("cut", 25)], "status": statuses, "history": [Event(lines=lines)]}
+    assert any(rules_for(record_of(events | {"quota": [Event()] * quota})).durable()) == is_breach
+
+
+@pytest.mark.parametrize(
+    ("blow", "daemon", "status", "is_restarted", "is_breach"),
+    [
+        (fault("disk_full", "agent-a-0"), "agent-a-0", 1, False, False),
+        (fault("storage_full", "a"), "store-a-1", 1, False, False),
+        (fault("storage_full", "a"), "agent-a-0", 1, False, True),
+        (fault("disk_full", "agent-a-0"), "agent-a-0", -11, False, True),
+        (fault("disk_full", "agent-a-0"), "agent-a-0", 1, True, True),
+        (fault("disk_full", "agent-a-0", at_s=50), "agent-a-0", 1, False, True),
+    ],
+)
+def test_a_daemon_may_exit_only_in_a_life_that_met_its_own_full_disk(blow, daemon, status, is_restarted, is_breach):
+    started = Event(event="daemon started", daemon=daemon)
+    healed = Event(event="healed", fault=f"{blow.kind}: {blow.targets[0]}")
+    exited = Event(event="daemon exited", daemon=daemon, status=status, expected=False, at_s=103)
+    record = record_of({}, [started, blow, healed, *[started] * is_restarted, exited])
+    assert list(unexplained_exits(record)) == [exited] * is_breach
+
+
+def leg_for(events, processes=()):
+    return _Leg(record_of(events, [], processes), Event(job="member", legs=["job"], widths=[2], at_s=0), 0)
+
+
+@pytest.mark.parametrize(
+    ("file", "notes", "more", "is_breach"),
+    [
+        ("forcing.6", "i", {}, False),
+        ("forcing.5", "i", {}, True),
+        ("forcing.6", "w", {}, True),
+        ("forcing.6", "i", {"cancel answered": [Event(state="cancelled")]}, True),
+    ],
+)
+def test_a_spoiled_file_excuses_only_a_legs_failure_that_names_it(file, notes, more, is_breach):
+    events = {"status": [seen(9, "failed", reason=f"{file} is gone")], "spoiled everywhere": [Event(file="forcing.6")]}
+    assert any(leg_for(events | more, [process(1, notes)]).ends_rightly()) == is_breach
+
+
+@pytest.mark.parametrize(
+    ("code", "text", "is_breach"),
+    [
+        ("not_placed", "the job ended first", True),
+        ("storage", "no site's store took the files, so nothing was put", True),
+        ("unreachable", "no coordinator answers", False),
+    ],
+)
+def test_a_put_that_was_said_to_have_failed_has_no_effect(code, text, is_breach):
+    put = Event(job="job", file="put.1", accepted=False, code=code, text=text)
+    leg = leg_for({"put": [put], "fetched": [Event(orders={"order.taken": "put.1\n"}, files={})]})
+    assert any(leg.puts_come_once()) == is_breach
 
 
 @pytest.mark.parametrize(("sites", "is_breach"), [({"a": 1, "b": 1}, False), ({"a": 1}, True)])

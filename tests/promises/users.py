@@ -126,6 +126,8 @@ class Users:
             self.peek(name)
         if following:
             following.result()
+        story = self._insist("history", name, lambda: self._client.story(job.id))
+        self._recorder.add("history", job=name, lines=[(line.kind, line.text) for line in story])
         if remove:
             self.pause(1.0)  # for the auditor
             self._recorder.add("removing", job=name)

@@ -186,9 +186,9 @@ class Checker:
                     return f"the last files of job {job.id} are neither its output nor known to be destroyed"
                 roots.append(job.exit.root)
                 needed.update(stores.contents[job.exit.root].chunks)
-        may_name_anything = any(stores.vanished.intersection(stores.contents[root].manifests) for root in roots)
+        unreadable = [root for root in roots if stores.vanished.intersection(stores.contents[root].manifests)]
         for site, servers in stores.servers.items():
-            spared = {chunk for server in servers if may_name_anything for chunk in server.disk.spared()}
+            spared = {chunk for server in servers for root in unreadable for chunk in server.disk.spared(root)}
             if garbage := stores.chunks_at(site) - needed - spared:
                 return f"{site} keeps {len(garbage)} chunks that nothing needs"
             if packs := [name for server in stores.servers[site] for name in server.disk.leftovers()]:

@@ -104,12 +104,12 @@ class Disk:
             return bytes(self._blobs.get(place.pack, b"")[place.offset : place.offset + place.size])
         return bytes(self._blobs.get(name, b""))
 
-    def spared(self) -> set[Digest]:
-        """The chunks that were here when the server first heard of a manifest that no site has."""
+    def spared(self, root: Digest) -> set[Digest]:
+        """The chunks that were here when the server first heard that no site has a manifest of that root."""
         if not self.chunks:
             return set()
-        highest = "SELECT max(value) FROM checked_facts WHERE key LIKE 'missed/%'"
-        return {row[0] for row in self.database.execute(f"SELECT digest FROM chunks WHERE rowid <= ({highest})")}
+        query = "SELECT digest FROM chunks WHERE rowid <= (SELECT value FROM checked_facts WHERE key = ?)"
+        return {row[0] for row in self.database.execute(query, [f"missed/{root}"])}
 
     def has_file(self, digest: Digest) -> bool:
         """The index keeps the others, and those are hashed at every look."""
