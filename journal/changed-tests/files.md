@@ -25,3 +25,9 @@ A model that wrote none of the changes read each line that these tests lost or c
 `test_a_purge_of_an_unchanged_file_stops_the_next_cut` expected the job to fail, which was [the bug](../bugs/purge-by-age-takes-running-jobs-input.md). It still demands that the cut is refused, and now that the
 incarnation is broken off with the file's name, and that the job does not fail.
 The same goes for `rm` and `mv` in `test_a_change_of_names_from_outside`.
+
+## A second reader's verdicts on the last two sections
+
+- The purge and `test_a_change_of_names_from_outside` are stricter. They now check the words of the break or failure, and the fixture still fails a test that leaves a failure behind. For `mv`, "was" became "removed".
+  The old ones were wrong, since a node's fault must not fail a job.
+- The log that another node writes is as strict: the same refusal, and one more assertion. The order in which the write arrives after the read is no longer met by chance, and no assertion covered it.

@@ -8,5 +8,16 @@
 `test_netpipe_finds_every_message_intact` runs out of its 90 s at a load of about 100, since it too is bound by round trips. It has not failed on a quiet machine, and is unchanged.
 `test_a_logins_variables_serve_at_a_site` fails, rightly, if the account's profile adds a folder to `PATH` that the test's own `PATH` lacks.
 
-No second reader has checked these two changes yet, nor the newest in `chains.md` and `files.md`. The fake desk in `test_step_queue.py` gained a `submitter`.
 The comparison of options with the real Slurm once hung at a load of 77, with `slurmstepd` failing to start, for a cause that was not found.
+
+## A second reader's verdicts
+
+| Change | Was the old test wrong? | Verdict |
+|---|---|---|
+| The stub job that waits for its checkpoint | Yes: no promise gives a checkpoint a time. | As strict. A checkpoint that never counts still fails it. |
+| `test_nwchem` | Yes: its 280 s measured the machine. | As strict on the result, the spanning and the resumes. It is looser on time: the rest may now take whatever is left of 600 s. No promise gives that a time, so the old limit was not put back. A job that hangs, or restarts for ever, still fails. |
+| The fake in `test_step_queue.py` gains `submitter` and `can_run` | It lacked what the real node has. | As strict: no assertion changed. |
+| `test_sending.py` reads a dataset's pieces back | Yes. It asked the stores for a claim, which they refuse to a client that names no upload, so it fails on sound code. | As strict: each chunk is read and hashed, and their sizes must add up to the file. |
+| The simulation's `tight` disk, in `nodes.py` and `ranks.py` | No. | An addition. One scene uses it, and no seed draws it. |
+| The simulation's stand-in for a mirror's `free_bytes` | No. | An addition. It shows no room just while the simulated disk is full. |
+| An exit that has no root, in `store_maintenance.py` | | It changes no test. |

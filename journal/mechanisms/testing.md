@@ -14,11 +14,11 @@ It judges a record that is taken outside Towline. It reads none of Towline's log
 | Promise | Is broken if |
 |---|---|
 | 1 | An acknowledged job is missing from a later listing, or its inputs are not at two sites. One key makes two jobs. An end is undone, or differs from what `cancel` answered. A job fails through no fault of its own or with a retry left, or has not ended four minutes after the last fault. |
-| 2 | A rank starts and lives on without the others, with no fault that reaches its job to explain it. A job is placed in part. A rank gets a message that its own gang's history does not hold. An epoch is used twice. |
-| 2, 5 | A rank asks for another's message and gets it after a newer gang has started. |
+| 2 | A rank starts and lives on without the others, with no fault that reaches its job to explain it. A job is placed in part. A rank starts on a node more often than its job was placed there. A rank gets a message that its own gang's history does not hold. An epoch is used twice. |
+| 2, 5 | A rank asks for another's message and gets it after a newer gang has started, or after any rank has gone on from its own gang's checkpoint. |
 | 3 | What a rank has got from another, through all its restores, is not a prefix of what that one sent it; or at the end, not all of it. A message is damaged. |
 | 4 | Something counts while it is not whole at two sites, unless a fault has just hit its chunks at one. A rank resumes from before a checkpoint that had counted. The output changes, differs from stock `mpiexec`'s, or tells of a run that did not happen. What is fetched before the end is no prefix of that. Reductions differ between runs. A lost copy is not rebuilt. |
-| Others | A queue's signal reaches a program. Live output repeats or drops a line. Ranks outlive their job. A daemon exits by itself, unless its disk is full. A client raises an undocumented error, or a refusal that the record shows to be false. |
+| Others | A queue's signal reaches a program. Live output repeats or drops a line. Ranks outlive their job. A daemon exits by itself, unless it has just met its own full disk. A client raises an undocumented error, or a refusal that the record shows to be false. |
 | Steering | What is fetched after `checkpoint`, `hold` or `cancel` has answered lacks a step that a rank had printed before the request, and no fault explains it. A held job gets a message. A later fetch is older than an earlier one, or repeated fetches into one directory differ from a single one. A job starts before the one that it needs has completed, or gets other bytes than that one wrote. |
 | Files and handles | A rank of `sharer.c` sees a lost update under a lock, two winners of one name, a torn append, stale bytes, a wrong window, a changed pid or inode, or a repeated child. |
 | Coupled models | A rank of `coupler.c` has another program's cores, loses a timer, a thread's id or a datagram, or finds a link and its target apart. It gets a user's signal twice, out of order, at another step after a restart, or over 6 s late while no fault holds. `ls` lacks an input. `cat` gives bytes of no true run, or fewer than had counted. A rerun from a checkpoint starts before it. |
