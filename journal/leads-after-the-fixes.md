@@ -24,9 +24,7 @@ Models that tested or fixed the system noted these, mostly by reading. None has 
 ## Stores and operations
 
 - Many old files whose reads hang, as on tape, may each make a server hung for a lease.
-- If one of a site's servers lacks a dataset's mount, the other is not asked.
-- With no agent heard for `10 × patience_s`, all sites may count as unverifiable, and repairs stop.
-- A repair that waits its turn at one site keeps a third from being tried.
+- A repair that waits its turn at one site keeps a third from being tried. By reading, that lasts only until the other repairs there have ended.
 - With a site down, a client of another release says that it waits for a coordinator, and does not name the mismatch.
 - A fetch or a delivery that `1d6c495b` left half written has not been finished by this release. Nor have cloud workers with the old release been tried.
 - A rank's child that is stopped from outside in the job's first 300 s may get the job refused, where it used to be restarted.
@@ -34,7 +32,8 @@ Models that tested or fixed the system noted these, mostly by reading. None has 
 ## Reruns, clients and sites
 
 - Fetching a rerun chain in order is refused with "has changed since".
-- A branch with `--deliver` stays paused once its parent's files are archived.
+- A branch with `--deliver` stays paused once its parent's files are archived. By reading, it has to copy them to its own directory and no store has them, so its reason names the file.
+  Putting that back, or `cancel`, ends the wait. Completing without it would leave a gap in silence.
 - A job that waits for a dataset reads `running`, with no reason.
 - `busybox md5sum` prints `/dev/fd/...` paths, and `sites` once showed 4 of 2 slots busy after a takeover.
 - `qsub -v 'A=1\,2'` is refused, `wait(np.int64(2))` raises `TypeError`, and `env={"A": None}` gives "None".

@@ -11,6 +11,7 @@ Found by a model testing what the fixes left. A side job appends a row. The user
 Refusing while any job beside it runs would keep a driver's finished cases from making room. Failing each later leg would turn sound chains away.
 
 **Test.** `test_a_removed_side_job_still_reaches_a_leg_that_a_helper_submits` in `tests/end_to_end/test_chains_run_again.py`, and `tests/end_to_end/test_removed_side_jobs.py`.
+At first a lost copy of such a job was not repaired, which `test_a_lost_copy_of_a_removed_side_job_...` in `tests/coordinator/test_storage_upkeep.py` shows.
 
 **Cost.** The room is freed later. A store that is short of room takes it at once, and a leg that then needs the side job fails and names it.
 

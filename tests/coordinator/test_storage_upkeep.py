@@ -5,13 +5,18 @@ import random
 
 import pytest
 
+from tests.coordinator.test_whose_records import greet
 from tests.simulation import stores
 from tests.simulation.fencing import Fencing
 from tests.simulation.users import Wish
 from tests.simulation.world import CALM_S, TIMING
-from tests.support.scene import Scene
+from tests.support.scene import ADMIN, Scene
+from towline.coordinator.state.core import Coordinator
+from towline.coordinator.state.instructions import Collect, MakeDurable, ProbeStorage
+from towline.coordinator.state.records import RemovedSideJob
 from towline.protocol import api
 from towline.protocol.base import Refusal
+from towline.protocol.store import Collected, Usage
 
 
 def problem(scene, site):
@@ -369,3 +374,31 @@ def test_other_sites_go_on_deleting_while_one_is_away_with_the_only_copy_of_a_ro
     scene.ask(api.Remove(ids=[old]))
     scene.until(lambda: all(garbage not in scene.stores.chunks_at(site) for site in "ab"), 10 * TIMING.patience_s, 1)
     scene.until(lambda: scene.status(job).state == "completed", 20 * TIMING.patience_s, 1)
+
+
+def test_a_lost_copy_of_a_removed_side_job_is_made_again(monkeypatch):
+    monkeypatch.setattr("towline.coordinator.state.dependencies.forget_unwanted", lambda _: None)  # a leg runs on
+    monkeypatch.setattr(
+        "towline.coordinator.state.user_requests.side_jobs_to_keep",
+        lambda context, jobs: [RemovedSideJob(job=job, spec=context.tables.specs[job.id]) for job in jobs],
+    )
+    scene = Scene("ab", compute="b")
+    job = scene.submit(steps=2)
+    scene.until(lambda: scene.status(job).state == "completed", step_s=0.5)
+    scene.wait(TIMING.lease_s)
+    state = Coordinator(scene.deployment, 100, dict(scene.control.records), 0.0, 0.0)  # the simulation removes no job
+    greet(state, "b", was_leased=True)
+    state.ask(ADMIN, api.Remove(ids=[job]))
+    roots, repaired = state.tables.removed_side_jobs[job].roots, set()
+    for _ in range(50):
+        for order in state.at(state.context.now_s + TIMING.lease_s / 10).seal().instructions:
+            if isinstance(order, ProbeStorage):
+                state.probed(order.site, Usage(servers_up=2, free_bytes=1 << 40))
+            elif isinstance(order, Collect):
+                lost = [root for root in roots if order.site == "b" and ("b", root) not in repaired]
+                state.collected(order.site, Collected(incomplete=lost))
+            elif isinstance(order, MakeDurable):
+                repaired.add((order.site, order.root))
+                state.copied(order.ticket, 1)
+    assert len(roots) == 2 and all(sorted(state.tables.copies[root].sites) == ["a", "b"] for root in roots)
+    assert repaired >= {("b", root) for root in roots}

@@ -8,10 +8,10 @@ from tests.coordinator.test_deliveries import DeliveringScene
 from tests.coordinator.test_whose_records import greet
 from tests.support.scene import ADMIN
 from towline.coordinator.state.core import Coordinator
-from towline.coordinator.state.instructions import Collect, DeliverFiles, ProbeStorage
+from towline.coordinator.state.instructions import Collect, DeliverFiles, MakeDurable, ProbeStorage
 from towline.protocol import api
 from towline.protocol.base import Refusal
-from towline.protocol.store import Usage
+from towline.protocol.store import DiskAge, Usage
 
 HARMFUL = {Collect, DeliverFiles}
 
@@ -72,3 +72,17 @@ def test_with_no_agent_users_are_told_why_and_a_cancel_ends(state):
     state.ask(ADMIN, api.Cancel(ids=["1"]))
     assert not harm_within(state, 3)
     assert state.views.jobs.status(state.tables.jobs["1"]).state == "cancelled"
+
+
+def test_a_wiped_disk_is_repaired_however_long_no_agent_has_been_heard(state):
+    timing, orders = state.context.timing, []
+    for disk, leases in ("old", 2 * timing.absent_storage_s / timing.lease_s), ("new", 3):
+        for _ in range(int(10 * leases)):
+            for order in state.at(state.context.now_s + timing.lease_s / 10).seal().instructions:
+                if isinstance(order, ProbeStorage):
+                    disks = {9: DiskAge(identity=disk if order.site == "b" else "old", probes=1)}
+                    state.probed(order.site, Usage(servers_up=2, free_bytes=1 << 40, disks=disks))
+                elif isinstance(order, MakeDurable):
+                    orders.append((disk, order.site))
+                    state.copied(order.ticket, 1)
+    assert ("new", "b") in orders and all(disk == "new" for disk, _ in orders)

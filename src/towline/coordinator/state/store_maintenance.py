@@ -45,6 +45,7 @@ class _Chores:
     disks: dict[int, DiskAge] = field(default_factory=dict)
     audited_disks: dict[int, DiskAge] = field(default_factory=dict)  # `disks`, when the last audit began
     failing_since_s: float | None = None  # of its collections
+    at_fault_since_s: float = math.inf  # likewise, of those that it was sent
     doubt_since_s: float | None = None
     incomplete: dict[Digest, None] = field(default_factory=dict)  # roots of archived jobs, yet to be struck off
     suspects: set[Digest] = field(default_factory=set)  # roots that a replaced disk may have held, until its audit
@@ -174,7 +175,8 @@ class StoreMaintenance:
         """The records follow a replaced disk only after its audit, so a term that begins sooner notices it again."""
         return record.disks if (record := self._context.tables.sites.get(site)) else {}
 
-    def collected(self, site: str, result: Collected | StoreError) -> None:
+    def collected(self, site: str, result: Collected | StoreError, *, was_sent: bool = True) -> None:
+        """An order that was never sent says nothing about the site."""
         context, chores, storage = self._context, self._chores[site], self._replication.storage[site]
         began_s = chores.collecting_since_s or context.now_s
         chores.collecting_since_s = None
@@ -189,11 +191,13 @@ class StoreMaintenance:
             context.instruct(Log("storage", f"could not collect at {site}: {result}"))
             chores.failing_since_s = context.now_s if chores.failing_since_s is None else chores.failing_since_s
             storage.whole_in_reach = set()
-            storage.is_unverifiable = context.now_s >= chores.failing_since_s + context.timing.absent_storage_s
+            if was_sent:
+                chores.at_fault_since_s = min(chores.at_fault_since_s, context.now_s)
+            storage.is_unverifiable = context.now_s >= chores.at_fault_since_s + context.timing.absent_storage_s
             if context.now_s > chores.failing_since_s + context.timing.lease_s:
                 storage.notices["collection"] = f"nothing is deleted or audited: {result}"
             return
-        chores.failing_since_s, storage.is_unverifiable = None, False
+        chores.failing_since_s, chores.at_fault_since_s, storage.is_unverifiable = None, math.inf, False
         storage.notices.pop("collection", None)
         if chores.auditing:
             self._unaudited.discard(site)

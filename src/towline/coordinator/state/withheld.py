@@ -34,6 +34,6 @@ class WithheldOrders:
         while self._orders and self._rollback.has_waited_in_vain:
             order, problem = self._orders.pop(), f"the coordinator {self._rollback.wait}"
             if isinstance(order, Collect):
-                self._maintenance.collected(order.site, StoreError(problem))
+                self._maintenance.collected(order.site, StoreError(problem), was_sent=False)
             else:
                 self._deliveries.delivered(order.job, order.ticket, [Delivered(problem=problem)])
