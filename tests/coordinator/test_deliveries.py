@@ -14,7 +14,9 @@ from towline.coordinator.state.delivery_pace import DeliveryPace
 from towline.protocol import api, waits
 from towline.protocol.base import Refusal
 from towline.protocol.delivery import Delivered
+from towline.protocol.identity import Identity
 from towline.protocol.jobs import Delivery
+from towline.protocol.levels import LEVEL
 from towline.store.admin import StoreAdmin
 from towline.store.client import StoreClient
 
@@ -185,3 +187,14 @@ def test_a_pause_for_delivery_is_no_run_time(scene, monkeypatch):
     monkeypatch.setattr(DeliveryPace, "holds_ranks", lambda *_: True)
     scene.wait(40)
     assert scene.status(job).state == "paused" and scene.record(job).run_s < 5
+
+
+@pytest.mark.parametrize("is_old", [False, True])
+def test_a_round_names_the_jobs_whose_ledgers_an_earlier_release_has_deleted(scene, monkeypatch, is_old):
+    with monkeypatch.context() as earlier:
+        earlier.setattr("towline.coordinator.state.submissions.LEVEL", LEVEL - is_old)
+        scene.until_shown(job := scene.submit(steps=3), "completed")
+    scene.elect(force=True), scene.wait(3)
+    [rerun] = scene.ask(api.Rerun(key="again", ids=[job]), Identity("user", scene.record(job).user))
+    named = [(each.output.root, each.is_repeated) for each in scene.next_round(rerun).unlisted]
+    assert named == [(scene.record(job).output, True)] * is_old

@@ -1,7 +1,9 @@
 """No job destroys a delivered version that another job can still name, or replaces what is not its user's."""
 
 import itertools
+import os
 import random
+import shutil
 from dataclasses import dataclass, field
 
 import msgspec
@@ -9,10 +11,13 @@ import pytest
 
 from tests.store.test_delivery import dropped, failing_from, site  # noqa: F401
 from tests.store.test_delivery_meddling import deliver_and_drop, read
+from towline.protocol.delivery import Unlisted
+from towline.protocol.jobs import Stored
+from towline.protocol.snapshot import SNAPSHOT_VERSION, Snapshot
 from towline.store.in_place import PIECE_BYTES
 from towline.store.server.checked_batches import framed, read_batches
 from towline.store.server.delivery.copies import hashed_name
-from towline.store.tree import Directory, SubmitterPaths, Tree
+from towline.store.tree import Directory, SubmitterPaths, Tree, put_tree
 
 # ruff: noqa: F811
 
@@ -130,6 +135,24 @@ async def test_an_ordinary_input_is_replaced_only_where_it_was_delivered_and_sub
     inputs = Tree([old], SubmitterPaths(bytes(site.root / folder), bytes(site.root / folder)))
     await site.deliver([await site.file("a.nc", b"two")], owner="next", given=inputs)
     assert site.arrived() == {"a.nc": b"two" if was_delivered and folder == "there" else b"one"}
+
+
+@pytest.mark.parametrize("taker", ["follower", "rerun", "stranger"])
+@pytest.mark.parametrize("history", ["made", "only had", "edited since", "copied over"])
+async def test_an_output_stands_in_for_a_ledger_that_an_earlier_release_has_deleted(site, history, taker):
+    old = await deliver_and_drop(site, "a.nc", b"one")
+    shutil.rmtree(site.there / ".towline-delivery")
+    snapshot = Snapshot(version=SNAPSHOT_VERSION, files=await put_tree(site, Tree([old])), output=[])
+    output = Stored(root=await site.put_manifest(msgspec.msgpack.encode(snapshot)), sites=[])
+    inputs = Stored(root=await put_tree(site, Tree([old] * (history == "only had"))), sites=[])
+    (site.there / "a.nc").write_bytes(lying := b"own" if history == "edited since" else b"one")
+    os.utime(site.there / "a.nc", ns=(0, old.mtime_ns + 10**9 * (history == "copied over")))
+    given = Tree([await site.file("a.nc", lying)] * (taker == "follower"), SubmitterPaths(*[bytes(site.there)] * 2))
+    unlisted = [Unlisted(output=output, inputs=inputs, is_repeated=taker == "rerun")]
+    await site.deliver([await site.file("a.nc", b"two")], job="2", given=given, unlisted=unlisted)
+    is_replaced = history == "made" and taker != "stranger"
+    assert site.arrived() == {"a.nc": b"two" if is_replaced else lying}
+    assert not is_replaced or await read(site, old) == b"one"
 
 
 async def test_a_job_that_took_other_files_replaces_a_delivered_input_but_no_master_copy(site):

@@ -94,6 +94,14 @@ class ReadInPlace(Message):
     address: str
 
 
+class Unlisted(Record):
+    """A job of the same user that has delivered to the same place, under a release that deleted its ledger."""
+
+    output: Stored
+    inputs: Stored
+    is_repeated: bool  # so its files may be replaced by a job that has not got them
+
+
 class Round(Record):
     """What the coordinator wants at one destination."""
 
@@ -106,6 +114,7 @@ class Round(Record):
     given: Literal["", "listed", "all"] = ""  # which inputs came from other jobs: none, those in `Tree.given`, or all
     has_other_users: bool = False  # the deployment has
     follows_unlisted: bool = False  # its chain began under a release that deleted the ledgers of completed jobs
+    unlisted: list[Unlisted] = []
     later_jobs: int = 0  # once its end has been shown: the first id of a job that may have gone on from its files
     lost_tries: list[int] = []  # later reruns that have written there, and that the coordinator no longer knows
     replaces: list[tuple[int, int]] = []  # as `JobSpec.replaces_deliveries_of`

@@ -23,6 +23,7 @@ from towline.coordinator.state.machine import events
 from towline.coordinator.state.records import DeliveryRecord, Job
 from towline.coordinator.state.replication import Copying, Replication
 from towline.coordinator.state.retention import Retention
+from towline.coordinator.state.unlisted_deliveries import UnlistedDeliveries
 from towline.protocol.base import Digest, JobId
 from towline.protocol.delivery import Delivered, Round, Target, owner_of, targets_of
 from towline.protocol.jobs import JobSpec, Stored
@@ -76,7 +77,7 @@ class Deliveries:
         self, context: Context, replication: Replication, retention: Retention, dependencies: Dependencies
     ) -> None:
         self._context, self._replication, self._retention = context, replication, retention
-        self._dependencies = dependencies
+        self._dependencies, self._unlisted = dependencies, UnlistedDeliveries(context.tables, replication)
         self._progress: dict[JobId, _Progress] = {}
 
     def is_due(self, job: Job) -> bool:
@@ -157,6 +158,7 @@ class Deliveries:
             each.replaces, each.goes_on = spec.replaces_deliveries_of, job.goes_on_from is not None
             each.has_other_users = tables.meta.is_shared
             each.follows_unlisted = record.follows_unlisted or not record.owner
+            each.unlisted = self._unlisted.at(each.target)
             each.other_destinations = [(other.site, other.directory) for other in targets if other is not each.target]
             if spec.submitted_inputs and (spec.input_from or spec.queue):
                 each.given = "all" if spec.queue else "listed"

@@ -10,6 +10,7 @@ import msgspec
 from blake3 import blake3
 
 from towline.host.tasks import cancel_all, for_each
+from towline.protocol.base import Digest
 from towline.protocol.jobs import Stored
 from towline.protocol.snapshot import decode_snapshot
 from towline.store.api import Data, Reader
@@ -55,7 +56,7 @@ class CountedFiles:
     def __init__(self, roots: Sequence[Stored], reader: Reader, memory: Memory, room: asyncio.Semaphore) -> None:
         """`room` bounds the pieces that are in memory."""
         self._reader, self.room = reader, room
-        self._given: asyncio.Future[tuple[Tree, Namespace, set[bytes]]] | None = None
+        self._trees: dict[Digest, asyncio.Future[tuple[Tree, Namespace, set[bytes]]]] = {}
         self._chunks: OrderedDict[str, asyncio.Future[Data]] = OrderedDict()
         self.pages, self.named = memory.pages, NamedPieces(roots, self._reader, memory.summaries)
 
@@ -67,28 +68,36 @@ class CountedFiles:
         self.pages.forget()
         return await asyncio.to_thread(decode_tree, payload), snapshot.in_use or []
 
-    async def _read_inputs(self, inputs: Stored) -> tuple[Tree, Namespace, set[bytes]]:
+    async def _read_tree(self, root: Digest, *, is_output: bool = False) -> tuple[Tree, Namespace, set[bytes]]:
         async def read() -> tuple[Tree, Namespace, set[bytes]]:
-            tree = await read_tree(self._reader, inputs.root)
+            files = decode_snapshot("the output", await self._reader.get_manifest(root)).files if is_output else root
+            tree = await read_tree(self._reader, files)
             return await asyncio.to_thread(
                 lambda: (tree, Namespace(tree), {tree.entries[at].path for at in tree.given})
             )
 
-        self._given = self._given or asyncio.ensure_future(read())
-        return await asyncio.shield(self._given)
+        if root not in self._trees:
+            self._trees[root] = asyncio.ensure_future(read())
+        return await asyncio.shield(self._trees[root])
 
     async def was_removed(self, inputs: Stored, path: bytes, writer: int, written_ns: int) -> bool:
         """Whether this job's chain has had that job's file, and has removed it. Another deployment may use its id."""
-        tree, files, _ = await self._read_inputs(inputs)
+        tree, files, _ = await self._read_tree(inputs.root)
         history = tree.history.get(files.resolve(files.directory + b"/" + path))
         is_since = tree.lineage is not None and written_ns >= tree.lineage.submitted_ns
         return bool(history and history.writes[-1].is_removal) and writer in tree.had and is_since
 
     async def input_at(self, inputs: Stored, path: bytes) -> Input | None:
         """The file that the job started with under this name."""
-        _, files, given = await self._read_inputs(inputs)
+        _, files, given = await self._read_tree(inputs.root)
         found = files.entries.get(real := files.resolve(files.directory + b"/" + path))
         return Input(found, found.path in given, real) if isinstance(found, File) else None
+
+    async def output_at(self, output: Stored, path: bytes) -> File | None:
+        """The file that another job ended with under this name."""
+        _, files, _ = await self._read_tree(output.root, is_output=True)
+        found = files.entries.get(files.resolve(files.directory + b"/" + path))
+        return found if isinstance(found, File) else None
 
     async def read_piece(self, file: File, number: int) -> Parts:
         extents = extents_within(file, number * PIECE_BYTES, (number + 1) * PIECE_BYTES)
@@ -125,4 +134,4 @@ class CountedFiles:
         return await asyncio.shield(getting)
 
     async def close(self) -> None:
-        await cancel_all([*self._chunks.values(), *filter(None, [self._given])])
+        await cancel_all([*self._chunks.values(), *self._trees.values()])

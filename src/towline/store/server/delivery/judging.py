@@ -1,5 +1,6 @@
 """Decides, by what lies at a file's name, whether the file counts as delivered, is written, or has to wait."""
 
+import contextlib
 import errno
 import functools
 import os
@@ -8,7 +9,8 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from towline.protocol.delivery import Round
+from towline.protocol.delivery import Round, Unlisted
+from towline.store.api import StoreError
 from towline.store.in_place import Piece, count_pieces, data_ranges, extents_in_place, is_in_place
 from towline.store.server.delivery.content import CountedFiles, Input, hash_piece, mark_of
 from towline.store.server.delivery.copies import in_the_way
@@ -243,6 +245,25 @@ class Judge:
             if is_replaced and (held := await in_thread(self._destination.holds, path, entry.pieces)):
                 await in_thread(self._neighbours.take_over, path, entry.pieces, (status.st_size, status.st_mtime_ns))
                 return Found(entry.pieces, held, is_sealed=True)
+        repeated = [each for each in self._order.unlisted if each.is_repeated]
+        if (pieces := await self._pieces_if_written_by(repeated, path, status)) is not None:
+            await in_thread(self._neighbours.take_over, path, pieces, (status.st_size, status.st_mtime_ns))
+            return Found(pieces, status, is_sealed=True)
+        return None
+
+    async def _pieces_if_written_by(self, jobs: list[Unlisted], path: bytes, status: os.stat_result) -> bytes | None:
+        """For a file that one of these has made or changed, and that lies there with that content and time."""
+        for job in jobs:
+            with contextlib.suppress(StoreError):  # what cannot be read shows nothing
+                file = await self._counted.output_at(job.output, path)
+                if not file or status.st_mtime_ns not in (file.mtime_ns, file.mtime_ns - file.mtime_ns % 10**9):
+                    continue
+                given = await self._counted.input_at(job.inputs, path)
+                if given and (given.file.size_bytes, given.file.mtime_ns) == (file.size_bytes, file.mtime_ns):
+                    continue
+                if (pieces := await self._pieces_if_equal(path, file, status)) is not None:
+                    _, user = await in_thread(self._neighbours.last_writer, path, pieces, status) or (None, "")
+                    return None if user else pieces  # a ledger knows better
         return None
 
     async def _take_over_removed(self, path: bytes, status: os.stat_result) -> Found:
@@ -277,7 +298,8 @@ class Judge:
         was_found = await in_thread(self._neighbours.was_found_there, path, pieces)
         if not is_from_job or was_found or (order.has_other_users and not destination.is_private):
             _, user = await in_thread(self._neighbours.last_writer, path, pieces, status) or (None, "")
-            if user != order.target.user and (user or not (is_from_job and order.follows_unlisted)):
+            is_own = user == order.target.user if user else is_from_job and order.follows_unlisted
+            if not is_own and await self._pieces_if_written_by(order.unlisted, path, status) is None:
                 raise in_the_way()
         await in_thread(self._neighbours.take_over, path, pieces, (status.st_size, status.st_mtime_ns))
         return Found(pieces, status, is_sealed=True)
