@@ -1,6 +1,7 @@
 """What the coordinator says would be lost with a site's stores."""
 
 import pytest
+from msgspec.structs import replace
 
 from tests.coordinator.test_deliveries import DeliveringScene
 from tests.support.scene import Scene
@@ -47,4 +48,16 @@ def test_a_site_is_needed_until_the_jobs_that_deliver_there_have_ended(monkeypat
     scene.until_checkpoints(job := scene.submit(), 1)
     assert [scene.ask(api.CheckStores(leaving=[site])).delivering for site in "ab"] == [[job], []]
     scene.until_shown(job, "completed")
+    assert not scene.ask(api.CheckStores(leaving=["a"])).delivering
+
+
+def test_it_is_also_needed_until_the_jobs_that_follow_those_have_ended(monkeypatch):
+    scene = DeliveringScene(monkeypatch)
+    scene.until_shown(job := scene.submit(), "completed")
+    user = Identity("user", scene.record(job).user)
+    for key in ("next", "last"):
+        spec = replace(scene.users[0].specs[0], needs=[job], deliveries=[])
+        [job] = scene.ask(api.Submit(key=key, specs=[spec], uploaded_to="a"), user)
+        assert [scene.ask(api.CheckStores(leaving=[site])).delivering for site in "ab"] == [[job], []]
+        scene.until_shown(job, "completed")
     assert not scene.ask(api.CheckStores(leaving=["a"])).delivering

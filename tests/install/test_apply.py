@@ -1,23 +1,27 @@
 """`apply` with real daemons: what it refuses, and what is left when it fails or is killed. Nothing is installed."""
 
 import contextlib
+import os
 import random
 import shlex
 import shutil
+import signal
 import socket
 import sys
 
 import pytest
 
 from tests.support.command import TOWLINE, Command
+from tests.support.lab import wait_until
 from tests.support.local_sites import LocalSites
 from towline import admin
-from towline.admin import rollout, visit
+from towline.admin import at_site, rollout, service, upgrading, visit
 from towline.admin.accounts import read_accounts, write_accounts
-from towline.admin.requests import Stop, Update, Updated
+from towline.admin.requests import Applied, Inspected, Stop, Update, Updated
 from towline.host import supervisor
 from towline.host.home import Home
 from towline.net.sockets import split_address
+from towline.pilot.process import procfs
 from towline.protocol.base import Refusal
 
 pytestmark = pytest.mark.timeout(900)
@@ -228,3 +232,48 @@ def test_a_job_that_only_awaits_its_delivery_has_nothing_to_save(start):
     sites.towline("checkpoint", 3)
     sites.towline("hold", 2, 3)
     assert sites.job(2)["held"] and sites.job(3)["state"] == "paused"
+
+
+def test_nothing_restarts_while_a_store_that_the_coordinator_would_await_is_out_of_reach(start, monkeypatch):
+    sites = start("abc")
+    monkeypatch.setattr(service, "_JOIN_WITHIN_S", 1.0)
+    daemons = procfs.children((pids := sites.pids())["site-c"])
+    [store] = (pid for pid in daemons if b"towline.store" in procfs.read(pid, "cmdline"))
+    os.kill(store, signal.SIGSTOP)
+    try:
+        wait_until(lambda: "c" in service.look(Home(sites.towline.home)).without_store)
+        with sites.editing() as settings:
+            settings["sites"]["b"]["price_per_slot_hour"] = 1
+        with pytest.raises(Refusal, match="c has not joined"):
+            apply(sites)
+        assert sites.pids() == pids
+    finally:
+        os.kill(store, signal.SIGCONT)
+
+
+def test_an_upgrade_goes_on_without_a_hold_once_two_of_three_replicas_have_the_new_release(monkeypatch):
+    def site(release):
+        applied = Applied(release, [], "")
+        return Inspected(applied=applied, is_stopped_for_upgrade=release == "old", has_new_keys=False)
+
+    upgrade, held = rollout.Rollout.__new__(rollout.Rollout), []
+    upgrade._found, upgrade._is_stopped = {"a": site("new"), "b": site("new"), "c": site("old")}, True
+    upgrade._found["a"].is_running = upgrade._found["b"].is_running = True
+    upgrade._home = upgrade._earlier = None
+    upgrade._order, upgrade._tell, upgrade._can_save_with = [], print, lambda sites: len(sites) > 1
+    monkeypatch.setattr(upgrading, "hold_jobs", lambda _, __, release, ___: held.append(release))
+    upgrade._hold_all_jobs()
+    assert not held
+    upgrade._found["a"].applied = upgrade._found["b"].applied = upgrade._found["c"].applied  # only c had been stopped
+    upgrade._hold_all_jobs()
+    assert held == ["old"]
+
+
+def test_a_site_is_not_current_once_its_release_has_been_installed_anew(start, monkeypatch):
+    home = start("a").home("a")
+    monkeypatch.setenv("TOWLINE_HOME", str(home.path))
+    (link := home.path / "towline").unlink()
+    link.symlink_to(home.path / "releases" / "0123456789ab.000000" / "towline")
+    for installation, is_current in (("000000", True), ("111111", False)):
+        monkeypatch.setattr(sys, "prefix", str(home.path / "releases" / f"0123456789ab.{installation}"))
+        assert bool(at_site._Site("a")._applied().settings) == is_current

@@ -90,8 +90,14 @@ class _Site:
             if applied := msgspec.json.decode(self.record.read_bytes(), type=Applied | None):
                 running = inspecting.running_file(self.home, self.name)
                 is_in_effect = self._turn() >= applied.from_turn and running and running[0] == self.home.file
-                return Applied(applied.release, applied.generation, applied.settings if is_in_effect else None)
+                settings = applied.settings if is_in_effect and not self._is_installed_anew() else None
+                return Applied(applied.release, applied.generation, settings)
         return None
+
+    def _is_installed_anew(self) -> bool:
+        """Whether the daemons were started from another folder of this release, as with a Python that has gone."""
+        earlier = link.readlink() if (link := self.path / "towline").is_symlink() else self.command
+        return earlier != self.command and earlier.parent.stem == self.command.parent.stem
 
     def _turn(self) -> int:
         return turns.newest_number() if (turns := Turns(self.home, self.name)).folder.exists() else 0

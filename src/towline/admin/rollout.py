@@ -111,13 +111,19 @@ class Rollout:
             self._tell(f"checking that what is stored at {', '.join(sorted(losing))} has other copies")
             service.require_other_copies(self._earlier, sorted(losing))
 
-    def _require_witnesses(self) -> None:
-        """A lone coordinator that restarts waits for the stores. Those of the sites that are visited get started."""
-        before, after = self._change.before, self._change.after
+    def _awaited_stores(self) -> set[str]:
+        """The sites whose stores a lone coordinator will wait for, if the change restarts one that serves."""
+        after = self._change.after
         site = after.coordinators[0].site
         if self._health.silence or len(after.coordinators) > 1 or site not in self._visits or self._is_current(site):
-            return
-        for name in set(self._by_hand).intersection(after.storage_sites[:MAX_SITES]):
+            return set()
+        return set(after.storage_sites[:MAX_SITES])
+
+    def _require_witnesses(self) -> None:
+        """Those of the sites that are visited get started first, and `_restart_sites` sees to them."""
+        before, after = self._change.before, self._change.after
+        site = after.coordinators[0].site
+        for name in self._awaited_stores().intersection(self._by_hand):
             doors = [each.public for each in after.sites[name].gateways if each.public]
             is_second = name not in before.storage_sites and before.copies == 1
             is_closed = is_second and doors and not self._visits[site].ask(Reach(addresses=doors), list[str])
@@ -245,7 +251,9 @@ class Rollout:
 
     def _restart_sites(self) -> None:
         change, restarted = self._change, set[str]()
-        for name in [name for name in self._order if name not in self._sent]:
+        awaited = self._awaited_stores() & self._health.without_store
+        due = [name for name in self._order if name not in self._sent]
+        for name in sorted(due, key=lambda name: name not in awaited - coordinating_sites(change.after)):
             found, is_last = self._found[name], name in coordinating_sites(change.after)
             hands_over = is_in_batch(change.after, name) and not (is_last or self._needs_standby(name))
             if found.is_running and not self._is_current(name) and not hands_over:
@@ -254,7 +262,7 @@ class Rollout:
                 if restarted and not self._health.silence and not change.parts_sites:
                     service.require_stores(self._earlier, restarted)
             self.update(name)
-            if name in change.before.sites and not (found.is_running and name in self._health.absent):
+            if name in change.before.sites and not (found.is_running and name in self._health.absent - awaited):
                 restarted.add(name)
 
     def _go_back(self) -> str:
@@ -325,8 +333,12 @@ class Rollout:
 
     def _hold_all_jobs(self) -> None:
         """An interrupted upgrade does so again if the sites still can, since the jobs may have been released."""
-        releases = [(each.has_coordinator, each.applied.release) for each in self._found.values() if each.applied]
-        if releases and (not self._is_stopped or self._can_save_with(self._running)):
+        applied = {name: each.applied.release for name, each in self._found.items() if each.applied}
+        if self._is_stopped:  # a site that has started with the new release serves no job before all have
+            old = {release for name, release in applied.items() if self._found[name].is_stopped_for_upgrade}
+            applied = {name: release for name, release in applied.items() if release in old}
+        releases = [(self._found[name].has_coordinator, release) for name, release in applied.items()]
+        if releases and (not self._is_stopped or self._can_save_with(self._running.intersection(applied))):
             self._start_as_before()
             self._tell("saving and holding all jobs for the upgrade")
             upgrading.hold_jobs(self._home, self._earlier, max(releases)[1], self._tell)

@@ -40,19 +40,16 @@ class StoreCheck:
         return StoresChecked(absent=absent, last_copies=count, jobs=sorted(jobs, key=int)[:_MOST_NAMED])
 
     def _delivering_to(self, sites: set[str]) -> list[JobId]:
-        """The stores drop delivered files, so the job and its branches read them from their destination."""
-        tables = self._context.tables
-
-        def may_read_there(name: JobId) -> bool:
-            if name not in tables.jobs:
-                return False
-            spec = tables.specs[name]
-            parents = (each.parent for each in spec.branchings[-1:] if int(each.parent) < int(name))
-            return any(each.site in sites for each in spec.deliveries) or any(map(may_read_there, parents))
-
-        jobs = tables.jobs.values() if sites else ()
-        unended = [job.id for job in jobs if job.outcome is None or job.awaits_delivery(tables.specs[job.id])]
-        return sorted(filter(may_read_there, unended), key=int)[:_MOST_NAMED]
+        """The stores drop delivered files, so the job, its branches and its followers read them at the destination."""
+        tables, readers = self._context.tables, set[JobId]()
+        jobs = sorted(tables.jobs.values(), key=lambda job: int(job.id)) if sites else []
+        for job in jobs:
+            spec = tables.specs[job.id]
+            earlier = (*spec.needs, *(each.parent for each in spec.branchings))
+            if any(each.site in sites for each in spec.deliveries) or not readers.isdisjoint(earlier):
+                readers.add(job.id)
+        unended = (job.id for job in jobs if job.outcome is None or job.awaits_delivery(tables.specs[job.id]))
+        return [name for name in unended if name in readers][:_MOST_NAMED]
 
     def _dependents(self, leaving: set[str], sound: set[str]) -> tuple[int, set[JobId]]:
         """How many roots have no sound copy elsewhere, and some of their jobs. The archive is judged by its groups."""
