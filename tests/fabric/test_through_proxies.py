@@ -1,12 +1,15 @@
 """Programs that need the fabric and the working directory together, across sites and through restarts."""
 
 import asyncio
+import contextlib
 import shutil
 import sys
+import time
 
 from tests.image.node import build
-from tests.support.rig import Rig
-from towline.protocol.orders import Exited, Started
+from tests.support.lab import wait_until
+from tests.support.rig import PATIENCE_S, Rig
+from towline.protocol.orders import Broken, Exited, Started
 
 
 async def restart_three_times(rig, spec, nodes, stream, progress):
@@ -29,6 +32,14 @@ async def test_netpipe_finds_every_message_intact(tmp_path):
         nodes = await rig.add_nodes("a", "b")
         spec = await rig.spec(2, "NPmpich2", "-i", "-n", "1000", "-u", "70000")
         run = await restart_three_times(rig, spec, nodes, "stderr", lambda text: text.count("passed"))
+
+        def written():  # its pace is that of its round trips, and so the machine's. It must only go on
+            with contextlib.suppress(OSError):
+                return None if run.reports(Broken | Exited) else [p.stat().st_size for p in tmp_path.rglob("np.out")]
+            return []
+
+        while (before := written()) is not None:
+            await asyncio.to_thread(wait_until, lambda: time.sleep(0.5) or written() != before, PATIENCE_S)
         exited = await run.report(Exited)
         assert exited.failure is None
         assert (await rig.printed(exited, "stderr")).count("Integrity check passed") == 29
