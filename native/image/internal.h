@@ -182,6 +182,7 @@ void set_up_signals(void);
 void set_up_crashes(void);
 void on_crash(int signal, siginfo_t *info, void *frame);
 int host_signal(int signal);
+extern sigset_t interrupting_signals; /* those whose handlers `siginterrupt` has asked to end a call */
 int program_signal(int signal);
 const sigset_t *host_signals(const sigset_t *set, sigset_t *copy);
 void allow_parking(int how);

@@ -32,6 +32,7 @@ EXPORT int __xpg_sigpause(int signal) {
 EXPORT int siginterrupt(int signal, int interrupts) {
     struct sigaction action;
     if (sigaction(signal, 0, &action)) return -1;
+    (interrupts ? sigaddset : sigdelset)(&interrupting_signals, signal);
     action.sa_flags = interrupts ? action.sa_flags & ~SA_RESTART : action.sa_flags | SA_RESTART;
     return sigaction(signal, &action, 0);
 }

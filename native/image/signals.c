@@ -204,7 +204,11 @@ static sighandler_t set_handler(int signal, sighandler_t handler, int flags) {
     return sigaction(signal, &action, &old) ? SIG_ERR : old.sa_handler;
 }
 
-EXPORT sighandler_t signal(int signal, sighandler_t handler) { return set_handler(signal, handler, SA_RESTART); }
+sigset_t interrupting_signals;
+
+EXPORT sighandler_t signal(int signal, sighandler_t handler) {
+    return set_handler(signal, handler, sigismember(&interrupting_signals, signal) == 1 ? 0 : SA_RESTART);
+}
 EXPORT sighandler_t __sysv_signal(int signal, sighandler_t handler) {
     return set_handler(signal, handler, SA_RESETHAND | SA_NODEFER);
 }

@@ -9,6 +9,7 @@ from tests.support.command import (
     shared_home,  # noqa: F401
     towline,  # noqa: F401
 )
+from tests.support.lab import wait_until
 
 # The script's parent is its copier, whose last descriptor of the log reads it.
 AWAIT_COPY = 'until [ "$(cat /proc/$PPID/fdinfo/? | grep -cx "pos:.$(wc -c <log)")" -ge 2 ]; do sleep 0.05; done'
@@ -118,3 +119,34 @@ def test_sacct_shows_a_cancelled_step_as_cancelled(me):  # noqa: F811
     """
     write(me, script)
     assert me("run", "job.slurm").stdout == "CANCELLED|0:9\nFAILED|137:0\n"
+
+
+@pytest.mark.parametrize("left", ["", "(sleep 1; echo late) &", "echo late >log; tail -f log | grep late &"])
+def test_a_script_with_linger_ends_with_what_it_has_left(me, left):  # noqa: F811
+    write(me, f"#!/bin/bash\n#SBATCH -n 1\nsrun echo done\n{left}")
+    job = me("submit", "--linger", "10m", "job.slurm").stdout.strip()
+    wait_until(lambda: "completed" in me("status", job).stdout)
+    assert me("logs", job).stdout.split() == ["done", *["late"] * bool(left)]
+
+
+def test_signal_keeps_what_siginterrupt_has_set(me):  # noqa: F811
+    source = """#include <signal.h>
+        #include <stdio.h>
+        static void ring(int number) {}
+        int main(void) {
+            struct sigaction set;
+            for (int interrupts = 1; interrupts >= 0; interrupts--) {
+                siginterrupt(SIGUSR1, interrupts), signal(SIGUSR1, ring), sigaction(SIGUSR1, 0, &set);
+                printf("%d", !(set.sa_flags & SA_RESTART));
+            }
+        }"""
+    subprocess.run(["cc", "-w", "-xc", "-", "-o", me.cwd / "model"], input=source, text=True, check=True)
+    assert me("run", "-n", 1, "./model").stdout.strip() == "10"
+
+
+def test_a_helper_that_before_has_launched_does_not_keep_the_job(me):  # noqa: F811
+    write(me, "#!/bin/bash\n#SBATCH -n 2\nsrun -n 1 echo done")
+    before = "srun -n 1 sh -c 'touch ready; sleep 9999' >/dev/null 2>&1 & until [ -e ready ]; do sleep 0.1; done"
+    job = me("submit", "--before", before, "--after", "echo after", "job.slurm").stdout.strip()
+    wait_until(lambda: "completed" in me("status", job).stdout)
+    assert me("logs", job).stdout.split() == ["done", "after"]

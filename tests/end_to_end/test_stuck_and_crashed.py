@@ -96,6 +96,13 @@ def test_a_script_that_prints_beside_a_deadlocked_step_does_not_hide_it(towline)
     assert "made no progress" in said and "go_wrong" in said
 
 
+def test_a_scripts_launcher_does_not_hide_a_rank_that_waits_for_a_lock(towline):
+    (towline.cwd / "job.sh").write_text("#!/bin/sh\n#SBATCH -n 2 -o log\nsrun ./troubled lock\n")
+    job = towline("submit", "--fail-if-stuck", "2s", "job.sh").stdout.strip()
+    with Client(towline.home) as client:
+        wait_until(lambda: "made no progress for" in (client.status(job).reason or ""))
+
+
 def test_checkpoints_hold_the_time_without_progress(towline):
     job = towline("submit", "-n", 2, "--fail-if-stuck", "30s", "./troubled", "receive").stdout.strip()
     with Client(towline.home) as client:

@@ -1,5 +1,6 @@
 """Programs built with Open MPI and Intel MPI give what their own launchers give."""
 
+import subprocess
 import sys
 from pathlib import Path
 
@@ -203,3 +204,11 @@ def test_a_job_that_has_run_is_repeated_under_its_key(towline, name, software):
     first = towline(*words).stdout
     towline("wait", "last")
     assert towline(*words).stdout == first
+
+
+def test_a_centres_list_of_providers_to_leave_out_has_no_effect(towline, tmp_path):
+    (tmp_path / "start.c").write_text("#include <mpi.h>\nint main(void) { return MPI_Init(0, 0) || MPI_Finalize(); }")
+    subprocess.run(["mpicc.openmpi", tmp_path / "start.c", "-o", towline.cwd / "model"], check=True)
+    lists = (f"export OMPI_MCA_{part}_ofi_provider_exclude=shm,sockets" for part in ("mtl", "btl", "opal_common"))
+    towline.script("job.sh", "; ".join([*lists, "mpirun -np 2 ./model"]))
+    towline("run", "-n", 2, "--batch", "job.sh")

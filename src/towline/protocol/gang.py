@@ -163,7 +163,8 @@ class CheckProgress(Message):
     asks_for_timers: bool = False  # which parks the processes for a moment
 
 
-Activity = Literal["works", "awaits messages", "blocked"]  # blocked: outside MPI, in a wait that has no time limit
+# blocked: outside MPI, in a wait that has no time limit. A script that "awaits steps" is so but for Towline's programs.
+Activity = Literal["works", "awaits messages", "blocked", "awaits steps"]
 
 
 class Progress(Record):

@@ -48,6 +48,8 @@ _BY_VERSION = {
 _OTHERS = {"MPI4PY_MPIABI": "openmpi", "IPATH_NO_BACKTRACE": "1", "HFI_NO_BACKTRACE": "1"}
 # Version 4 takes itself for a world of one unless it recognises a launcher.
 _LAUNCHER = {"FLUX_JOB_ID": "1", "PMIX_NAMESPACE": "towline"}
+# Open MPI refuses to start with one of these beside its `provider_include`, even if it is empty.
+CLASHING_VARIABLES = tuple(f"OMPI_MCA_{part}_ofi_provider_exclude" for part in ("opal_common", "mtl", "btl"))
 # Without these, MPI cannot start on the fabric.
 NEEDED_VARIABLES = frozenset(
     {*SETTINGS, *_OTHERS, *_LAUNCHER, "TOWLINE_OPEN_MPI", "OPAL_PKGDATADIR"}

@@ -70,7 +70,8 @@ def only_wait_for_idle_tools(pids: list[int]) -> bool:
     """
     with contextlib.suppress(OSError):
         tools = set(filter(is_idle_tool, pids))
-        return all(waits_on_pipe(pid) and tools.isdisjoint(procfs.children(pid)) for pid in set(pids) - tools)
+        others = (pid for pid in set(pids) - tools if not is_copier(pid))
+        return all(waits_on_pipe(pid) and tools.isdisjoint(procfs.children(pid)) for pid in others)
     return False
 
 
@@ -92,7 +93,7 @@ class Leftovers:
         """`find` gives their ids, or None if it cannot tell just now."""
         while self.waits_for_others or (self.waits_for_output and is_output_held()):
             pids, was_held = find(), is_output_held()
-            working = [pid for pid in pids or () if not is_idle_tool(pid)]
+            working = [pid for pid in pids or () if not (is_idle_tool(pid) or is_copier(pid))]
             if pids is not None and not working and (pids or not was_held) and pids == find():
                 break
             self.awaited = names_of(working) or self.awaited

@@ -129,6 +129,11 @@ class LaunchedSteps:
     def is_idle(self) -> bool:
         return not self._placed
 
+    def has_steps_of(self, script: Step) -> bool:
+        """Whether any that holds slots was launched by that serial step, and not by a helper of an earlier one."""
+        owners = (self._live[number].saved.launcher.owner for number in self._placed)
+        return any(self._gang.own.steps.table.of(owner).step.number == script.number for owner in owners)
+
     @property
     def waiting(self) -> int:
         return len(self._queue)

@@ -255,7 +255,7 @@ class Lead:
         async def clear() -> None:
             async with self._cutter.between_cuts():
                 own.killed.update(await own.steps.kill_leftovers(step))
-            await self._changes.until(lambda: self._launched.is_idle)
+            await self._changes.until(lambda: not self._launched.has_steps_of(step))
 
         clearing = self._while_running.start(clear())
         clearing.add_done_callback(lambda _: self._changes.notify())

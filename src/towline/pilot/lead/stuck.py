@@ -24,7 +24,7 @@ def is_stuck(nodes: Sequence[Progress]) -> bool:
     """A script that works cannot free ranks that all wait for messages, but it may be about to feed a blocked one."""
     ranks = {activity for node in nodes for activity in node.ranks}
     scripts = {activity for node in nodes for activity in node.scripts}
-    return ranks == {"awaits messages"} or (bool(ranks | scripts) and "works" not in ranks | scripts)
+    return ranks == {"awaits messages"} or ("works" not in ranks | scripts and bool(ranks or "blocked" in scripts))
 
 
 async def stacks_of(nodes: Gang) -> list[Stack]:

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from towline.batch.variables import script_variables, scripts_threads
 from towline.pilot.contracts import RankSetup
-from towline.pilot.fabric.other_mpis import adapted, open_mpis_ranks
+from towline.pilot.fabric.other_mpis import CLASHING_VARIABLES, adapted, open_mpis_ranks
 from towline.pilot.software.bundles import read_settings, read_software, read_submitter
 from towline.protocol.base import JobId
 from towline.protocol.deployment import EMBEDDED, Deployment
@@ -103,6 +103,8 @@ def build_environment(
     )
     for setup in setups:
         env |= setup.env
+    for name in CLASHING_VARIABLES if not spec.batch else ():
+        env.pop(name, None)
     if spec.queue and spec.queue.submitter:
         env |= {name: spec.env[name] for name in IN_SCRATCH if name in spec.queue.exported}
     if bundle and read_submitter(bundle).lacks_mpi and rank is not None:

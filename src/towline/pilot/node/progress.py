@@ -14,7 +14,7 @@ from dataclasses import dataclass
 from towline.host.clock import now_s
 from towline.pilot.contracts import Ranks
 from towline.pilot.fabric.router.node_file import Mailbox
-from towline.pilot.node.thread_waits import is_idle, is_open_mpis, waits_without_limit
+from towline.pilot.node.thread_waits import is_idle, is_open_mpis, only_attends, waits_without_limit
 from towline.pilot.process import procfs
 from towline.pilot.stacks.alarms import Alarm
 from towline.protocol.gang import Activity, Progress
@@ -161,7 +161,11 @@ class _Change:
             # The thread that polls may only serve the main one, which a script can still free.
             mains = [(pid, thread) for pid, thread in cpu_s.keys() - active if pid == thread]
             return "blocked" if all(waits_without_limit(*each) for each in mains) else "works"
-        return "blocked" if not busy and all(waits_without_limit(*each) for each in cpu_s) else "works"
+        if busy:
+            return "works"
+        if not (timed := {pid for pid, thread in cpu_s if not waits_without_limit(pid, thread)}):
+            return "blocked"
+        return "awaits steps" if owner not in self.now.waited_s and all(map(only_attends, timed)) else "works"
 
 
 def _own_threads(pids: Sequence[int]) -> int:

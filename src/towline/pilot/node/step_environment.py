@@ -6,7 +6,7 @@ from pathlib import Path
 
 from towline.batch.variables import scripts_threads
 from towline.pilot.contracts import RankSetup
-from towline.pilot.fabric.other_mpis import adapted, open_mpis_ranks
+from towline.pilot.fabric.other_mpis import CLASHING_VARIABLES, adapted, open_mpis_ranks
 from towline.pilot.node.environment import SCRIPTS_THREADS
 from towline.pilot.node.step_places import StepPlaces
 from towline.pilot.software.bundles import read_submitter
@@ -26,7 +26,9 @@ def launched_environment(
     assert step.request
     asked = {**step.request.env, **step.request.programs[step.program_index(rank)].env}
     env = {os.fsdecode(name): os.fsdecode(value) for name, value in asked.items() if value is not None}
-    env = {name: value for name, value in env.items() if name not in _OF_THE_LAUNCHER}
+    env = {
+        name: value for name, value in env.items() if name not in _OF_THE_LAUNCHER and name not in CLASHING_VARIABLES
+    }
     # Left unset, the number of threads would follow the node, and with it the program's rounding.
     env.setdefault("OMP_NUM_THREADS", str(step.request.layout_of(rank).threads))
     if _has_the_queues_threads(spec, step, rank, env):  # those of a whole chunk, which the ranks must share

@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import os
+import re
 import stat
 
 from towline.pilot.process import procfs
@@ -13,6 +14,7 @@ _ACCEPTS = (43, 288)
 _LIMIT_ARGUMENT = {7: 2, 232: 3, 281: 3}  # of poll and epoll. A wait in MPI is in ppoll
 _PRIVATE_FUTEX, _JOIN = 128, 265  # operations. Other futexes may be Towline's own waits for a file or a lease
 _NAP_FOR_A_LOCK = 0x546F774C6F636B  # native/files/call.c
+_ATTENDANTS = re.compile(rb"(?m)/towline-(launcher|script|relay)$")
 _OPEN_MPIS_LEAST_LIMIT_MS = 600_000  # its event threads have a timer of an hour, only so that their loops go on
 
 
@@ -30,6 +32,13 @@ def is_open_mpis(pid: int, thread: int) -> bool:
     with contextlib.suppress(OSError, ValueError):
         waits_long = _limit_ms(*_call_of(pid, thread)) >= _OPEN_MPIS_LEAST_LIMIT_MS
         return waits_long and b"/libtowline-openmpi" in procfs.read(pid, "maps")
+    return False
+
+
+def only_attends(pid: int) -> bool:
+    """Whether it is one of Towline's programs that poll on a script's behalf, as `srun` does while its step runs."""
+    with contextlib.suppress(OSError):
+        return bool(_ATTENDANTS.search(procfs.read(pid, "maps")))
     return False
 
 
