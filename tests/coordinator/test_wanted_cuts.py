@@ -115,8 +115,9 @@ def test_a_hold_beside_periodic_cuts_leaves_no_work_that_seems_lost():
         scene.ask(api.Steer(action="release", ids=[job]))
 
 
+@pytest.mark.parametrize("why", ["priority", "notice"])
 @pytest.mark.parametrize("is_damaged", [False, True])
-def test_a_move_with_time_to_spare_costs_no_work_if_the_cut_that_it_builds_on_is_damaged(is_damaged, monkeypatch):
+def test_a_move_with_time_to_spare_costs_no_work_if_the_cut_that_it_builds_on_is_damaged(is_damaged, why, monkeypatch):
     scene = Scene("ab", compute="b")
     wishes = [Wish(ranks=4, steps=2000, checkpoint_every_s=100), Wish(ranks=4, steps=5)]
     scene.users.append(user := User(scene, "ada", wishes))
@@ -131,7 +132,10 @@ def test_a_move_with_time_to_spare_costs_no_work_if_the_cut_that_it_builds_on_is
     may_copy = False
     monkeypatch.setattr(StoreAdmin, "make_durable", make_durable)
     scene.until(lambda: scene.record(job).candidates)
-    scene.ask(api.SetPriority(ids=[other], priority=5))
+    if why == "priority":
+        scene.ask(api.SetPriority(ids=[other], priority=5))
+    for allocation in scene.queues["b"].running if why == "notice" else ():
+        scene.queues["b"].preempt(allocation, "preempted", 30.0)
     scene.until(lambda: len(scene.record(job).candidates) == 2)
     assert scene.record(job).incarnation.stay_parked
     earlier, last = (set(scene.stores.contents[each.root].chunks) for each in scene.record(job).candidates)

@@ -5,6 +5,7 @@ That goes by the rate which the storage has shown, and not by a hope. If it is f
 """
 
 import heapq
+import math
 
 from towline.protocol.transfers import Urgency
 from towline.scheduler import costs, drains
@@ -19,6 +20,7 @@ AMPLE_ROUNDS = 2  # plus this many times the writes of all the site's jobs, whic
 FOLLOWING_MARGIN = 2  # a rescue waits behind copies only if it has this many times the time that it needs
 LEAST_SHARE = 0.25  # the least share of the storage that such a rescue is expected to get
 SHARING_MARGIN = 1.5
+WHOLE_CUT_MARGIN = 1.5
 HOPELESS = 2  # a cut is hopeless if it needs this many times the time that is left
 
 
@@ -32,7 +34,14 @@ def stays_parked(state: State, job: Job, cut: Cut) -> bool:
         return True
     if not (cut.builds_on_uncounted and job.departure and job.gang and job.phase == "running"):
         return False
-    return urgency(state, job) == Urgency.MOVE and state.can_count(job)
+    return state.can_count(job) and (urgency(state, job) == Urgency.MOVE or state.now_s < last_whole_cut_s(job, cut))
+
+
+def last_whole_cut_s(job: Job, cut: Cut) -> float:
+    """Until when a cut that turns out to build on a damaged one could be replaced before the pilot's end."""
+    if not (cut.builds_on_uncounted and job.gang and job.can_store_here):
+        return -math.inf
+    return job.gang.deadline_s - WHOLE_CUT_MARGIN * costs.store_s(job, job.gang.sites)
 
 
 def urgency(state: State, job: Job) -> Urgency:
