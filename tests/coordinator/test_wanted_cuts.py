@@ -14,6 +14,7 @@ from tests.support.scene import Scene
 from towline.coordinator.state.tied_events import stands_at_checkpoint
 from towline.protocol import api
 from towline.protocol.steps import MAIN
+from towline.scheduler.transfers.copies import Copies
 from towline.store.admin import StoreAdmin
 
 STORE_FAULTS = pytest.mark.parametrize("fault", ["storage_full", "storage_down"])
@@ -115,7 +116,7 @@ def test_a_hold_beside_periodic_cuts_leaves_no_work_that_seems_lost():
         scene.ask(api.Steer(action="release", ids=[job]))
 
 
-@pytest.mark.parametrize("why", ["priority", "notice"])
+@pytest.mark.parametrize("why", ["priority", "notice", "priority, with a busy link"])
 @pytest.mark.parametrize("is_damaged", [False, True])
 def test_a_move_with_time_to_spare_costs_no_work_if_the_cut_that_it_builds_on_is_damaged(is_damaged, why, monkeypatch):
     scene = Scene("ab", compute="b")
@@ -129,10 +130,12 @@ def test_a_move_with_time_to_spare_costs_no_work_if_the_cut_that_it_builds_on_is
             await asyncio.sleep(0.1)
         return await plain(*arguments, **options)
 
-    may_copy = False
+    may_copy, is_free = False, Copies.is_free
     monkeypatch.setattr(StoreAdmin, "make_durable", make_durable)
     scene.until(lambda: scene.record(job).candidates)
-    if why == "priority":
+    if "busy" in why:
+        monkeypatch.setattr(Copies, "is_free", lambda *_, **__: False)
+    if "priority" in why:
         scene.ask(api.SetPriority(ids=[other], priority=5))
     for allocation in scene.queues["b"].running if why == "notice" else ():
         scene.queues["b"].preempt(allocation, "preempted", 30.0)
@@ -144,5 +147,6 @@ def test_a_move_with_time_to_spare_costs_no_work_if_the_cut_that_it_builds_on_is
     for chunk in sorted(reused) if is_damaged else ():
         for server in scene.servers_with(chunk):
             scene.stores.destroy(server, [chunk], silently=True)
+    monkeypatch.setattr(Copies, "is_free", is_free)
     may_copy = True
     assert steps_lost(scene, job) == 0
