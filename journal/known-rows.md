@@ -68,7 +68,7 @@ These tables give each row's outcome. A link leads to the bug's own file. An ope
 | B14 | A large input that is written twice in a second is submitted with old bytes, if the file server's clock lags. | It did not show on a local disk, where four edits of an 80 MB input, each just before a submission, all arrived. A lagging file server was not tried, for lack of one. |
 | B15 | Before Linux 5.8, raw mappings go stale and raw looks see the node. | Not tried: it needs such a kernel. A [stated limit](../docs/files.md#static-programs-go-programs-and-raw-system-calls) of `--raw-calls allow`. |
 | B16 | An abstract socket that serves as a lock has a winner on each node. | Fixed: [abstract-socket-lock-has-two-winners](bugs/abstract-socket-lock-has-two-winners.md). |
-| B17 | A static tool, `/proc/ID/fd/N` or a subfolder evades the owner's check in `/dev/shm`. | It shows on one node, where the reader gets the right bytes. Not fixed, and it has no test. |
+| B17 | A static tool, `/proc/ID/fd/N` or a subfolder evades the owner's check in `/dev/shm`. | Fixed: [shm-owner-check-misses-static-tools](bugs/shm-owner-check-misses-static-tools.md). |
 | B18 | A `dlopen` that a move interrupts may take one library for another. | Not tried. |
 | B19 | Another process's `/proc/ID/exe` gives the program that has replaced its own. | Fixed: [other-processes-exe-is-its-replacement](bugs/other-processes-exe-is-its-replacement.md). |
 | B20 | A launcher with no stand-in is not found, and the script completes without its model. | No bug: the script does the same under any queue that lacks that launcher. |

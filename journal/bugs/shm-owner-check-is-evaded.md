@@ -23,9 +23,7 @@ The proxy is not told of `LD_AUDIT`, nor of a program that is given to the loade
 
 **A wrong step.** The first constructor took `argv` and the environment as arguments, and every process crashed: link-time optimisation joins a library's constructors into one, which passes none on.
 
-**Not covered.** `/proc/ID/fd/N` of another rank's process. That is a use of the other rank's process id, which means nothing on another node, whatever the file.
-A later test of 41 ways found two more, and neither shows a program wrong bytes. A path that goes on past the file, such as `/dev/shm/X/y`, gets `ENOTDIR` on the owner's host and by reasoning `ENOENT` on another.
-A process whose environment a static program has cleared, as in `busybox env -i cat`, has no known rank: it may read the file on the owner's node, and fails the job on any other.
+**Left for later.** A later test of 41 ways found three more: [shm-owner-check-misses-static-tools](shm-owner-check-misses-static-tools.md).
 
 **Tests.** `test_another_ranks_use_fails_the_job_on_any_node` in `tests/files/test_shared_memory.py`, and `test_what_the_loader_or_the_kernel_tries_counts_as_a_use` in `tests/end_to_end/test_shared_memory.py`,
 which also checks that the owner may do each of these things.

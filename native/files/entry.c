@@ -2,6 +2,7 @@
 #include "fabric/host_name.h"
 #include "mapping.h"
 #include "mounts.h"
+#include "private_openat.h"
 #include "shortcuts.h"
 #include <link.h>
 #include <linux/fiemap.h>
@@ -19,6 +20,7 @@ enum { SYSCALL = 1000, GETCWD, FUTIMENS, FUTIMES, LUTIMES, FCHMODAT, FACCESSAT, 
 enum { CANCELS = 1 << 16, VERSIONED = 1 << 17 }; /* flags: a cancellation point; the first argument is a version */
 enum { TRIED_UNMAPPED = 1 << 18 }; /* a flag that stat_from_libc adds */
 
+#define PRIVATE_OPENAT "__openat64_nocancel"
 #define SAME(name) {#name, SYS_##name}
 #define WAITS(name) {#name, SYS_##name | CANCELS}
 static const struct {
@@ -43,6 +45,7 @@ static const struct {
     {"preadv2", PREADV2},
     {"pwritev2", PWRITEV2},
     {"__open64_nocancel", SYS_open},
+    {PRIVATE_OPENAT, SYS_openat},
     {"__read_nocancel", SYS_read},
     {"__write_nocancel", SYS_write},
     {"__pread64_nocancel", SYS_pread64},
@@ -443,7 +446,7 @@ void give_up(const char *reason) {
 }
 
 /* dlsym would find an interposer first, and dlopen would initialize libc too early. */
-static void *find_in_libc(const char *name) {
+static void *find_in_libc(const char *name, uint64_t *bytes) {
     struct link_map *libc = _r_debug.r_map;
     while (libc->l_next && !strstr(libc->l_name, "/libc.so.6")) libc = libc->l_next;
     const Elf64_Sym *symbols = 0;
@@ -458,8 +461,18 @@ static void *find_in_libc(const char *name) {
     for (const char *c = name; *c; c++) hash = hash * 33 + *c;
     const uint32_t *buckets = table + 4 + 2 * table[2], *chain = buckets + table[0] - table[1];
     for (uint32_t i = buckets[hash % table[0]]; i; i = chain[i] & 1 ? 0 : i + 1)
-        if (!strcmp(names + symbols[i].st_name, name)) return (void *)(libc->l_addr + symbols[i].st_value);
+        if (!strcmp(names + symbols[i].st_name, name)) {
+            *bytes = symbols[i].st_size;
+            return (void *)(libc->l_addr + symbols[i].st_value);
+        }
     return 0;
+}
+
+static void *find_function(const char *name) {
+    uint64_t bytes;
+    if (strcmp(name, PRIVATE_OPENAT)) return find_in_libc(name, &bytes);
+    const char *open = find_in_libc("__open64_nocancel", &bytes);
+    return open ? find_private_openat(open, bytes) : 0;
 }
 
 static void patch_libc(void) {
@@ -473,7 +486,7 @@ static void patch_libc(void) {
     struct patch *at[COUNT];
     uintptr_t low = UINTPTR_MAX, high = 0;
     for (int i = 0; i < COUNT; i++) {
-        if (!(at[i] = find_in_libc(functions[i].name))) continue;
+        if (!(at[i] = find_function(functions[i].name))) continue;
         if ((uintptr_t)at[i] < low) low = (uintptr_t)at[i] & -PAGE;
         if ((uintptr_t)(at[i] + 1) > high) high = (uintptr_t)(at[i] + 1);
     }

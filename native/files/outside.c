@@ -43,10 +43,21 @@ long touch_outside(struct call *call, int at, const char *path, const struct sta
     return consent_for_path(call, request, at, path) ?: PASS;
 }
 
+/* Whether the path is /proc/ID/fd/N, and has opened a file in /dev/shm. The process may be another rank's. */
+static int is_in_memory_by_descriptor(const char *path, int fd) {
+    char link[32] = "/proc/self/fd/";
+    char start[sizeof "/dev/shm/"] = "";
+    if (strncmp(path, "/proc/", 6) || !strspn(path + 6, "0123456789") || !strstr(path, "/fd/")) return 0;
+    put_number(link + strlen(link), fd, 10);
+    SYS(readlink, link, start, sizeof start - 1);
+    return !strcmp(start, "/dev/shm/");
+}
+
 /* After an open that gave `result`, of a file that may be an input from outside. */
 long on_opened(struct call *call) {
     const char *path = (char *)call->arg[1];
     int may_be_private = !strncmp(path, "/dev/shm/", strlen("/dev/shm/"));
+    may_be_private |= is_in_memory_by_descriptor(path, call->result);
     for (const char *part = file_table->not_data; *part && !may_be_private; part += strlen(part) + 1)
         if (*part == '/' ? !strncmp(path, part, strlen(part)) : strstr(path, part) != 0) return call->result;
     struct stat status;
@@ -66,7 +77,14 @@ static long report_name(struct call *call) {
 /* Before any call that is given the path. */
 void note_if_in_memory(const char *path) {
     if (strncmp(path, "/dev/shm/", strlen("/dev/shm/")) || shim_level() < SINCE_SHM_ACROSS_NODES) return;
-    if (!strchr(path + strlen("/dev/shm/"), '/')) run(&(struct call){0, {(long)path}}, report_name);
+    char first[sizeof "/dev/shm/" + NAME_MAX + 1] = "";
+    const char *slash = strchr(path + strlen("/dev/shm/"), '/');
+    if (slash) { /* a path that goes on past a file gets another error where that file is missing */
+        if (slash + 1 - path >= (long)sizeof first) return;
+        path = memcpy(first, path, slash + 1 - path);
+        if (!SYS(access, path, F_OK)) return; /* a folder, which is never a rank's */
+    }
+    run(&(struct call){0, {(long)path}}, report_name);
 }
 
 static long report_binding(struct call *call) {

@@ -62,6 +62,37 @@ int main(void) {
 }
 """
 
+# Prints how many files each of the C library's walkers finds in a folder.
+WALKERS = r"""
+#define _GNU_SOURCE
+#include <dirent.h>
+#include <fcntl.h>
+#include <fts.h>
+#include <ftw.h>
+#include <glob.h>
+#include <stdio.h>
+static int files;
+static int note(const char *path, const struct stat *status, int kind) { return files += kind == FTW_F, 0; }
+static int scan(int at, const char *path) {
+    struct dirent **names;
+    for (int left = scandirat(at, path, &names, 0, 0); left-- > 0;)
+        if (names[left]->d_type == DT_REG) files++;
+        else if (*names[left]->d_name != '.') scan(openat(at, path, O_PATH), names[left]->d_name);
+}
+int main(int count, char **words) {
+    char pattern[4096], *path = words[2];
+    glob_t found = {0};
+    if (!strcmp(words[1], "ftw")) ftw(path, note, 16);
+    if (!strcmp(words[1], "nftw")) nftw(path, (void *)note, 16, FTW_CHDIR);
+    if (!strcmp(words[1], "scandirat")) scan(AT_FDCWD, path);
+    sprintf(pattern, "%s/*/*/*", path);
+    if (!strcmp(words[1], "glob")) glob(pattern, 0, 0, &found);
+    FTS *tree = strcmp(words[1], "fts") ? 0 : fts_open(words + 2, FTS_PHYSICAL, 0);
+    for (FTSENT *entry; tree && (entry = fts_read(tree));) files += entry->fts_info == FTS_F;
+    printf("%s %d\n", words[1], files + (int)found.gl_pathc);
+}
+"""
+
 
 def submitter_has(mounted, commands):
     """A prefix for `towline`. `commands` run in that directory, and change it for the submitter alone."""
@@ -89,6 +120,20 @@ def test_a_static_or_go_program_sees_what_the_submitter_had(run, top, kind):
     assert run("--bring", top / "common/overrides", "--", "./go") == "found\nwent on\n"
     write(top, {"in/name": "../common/none"})
     assert run("--", "./go") == "absent\nwent on\n"
+
+
+@pytest.mark.parametrize("link", ["-pie", "-static"])
+def test_each_walker_of_the_c_library_finds_all_of_a_brought_folder(run, top, link):
+    """Each has a folder of its own, which no other has laid out on the node."""
+    walkers = ("ftw", "nftw", "scandirat", "glob", "fts")
+    write(top, {f"data/{each}/{year}/daily/{day}": "1" for each in walkers for year in "ab" for day in "123"})
+    write(top, {"data/near/deep/table": "found\n", "in/own/a/daily/1": "1"})
+    build(top, "in/walk", WALKERS, link)
+    shutil.copy(shutil.which("busybox"), top / "in")
+    lines = [*(f"./walk {each} {top}/data/{each}" for each in walkers), "./walk scandirat $PWD/own"]
+    lines += [f"cd {top}/data/near", f"{top}/in/busybox cat deep/table"]
+    printed = run("--bring", top / "data", "--", "sh", "-c", "; ".join(lines))
+    assert printed.splitlines() == [*(f"{each} 6" for each in walkers), "scandirat 1", "found"]
 
 
 def test_a_path_that_a_static_program_is_given_and_never_uses_fails_nothing(run, top, monkeypatch):

@@ -30,6 +30,7 @@ def first_failure(job):
         *("cat $f", "[ -r $f ]", "cd /dev/shm; ls -l ${f##*/}", "rm -f $f", "mv $f $f.2"),
         *("cat /proc/self/root$f", "cd /proc/$$; [ -e root$f ]", "cd /dev/shm; cat /proc/thread-self/cwd/${f##*/}"),
         *("exec 7< /dev; cat /proc/$$/fd/7/${f#/dev/}", "LD_PRELOAD=$LD_PRELOAD:$f /bin/true", "LD_AUDIT=$f /bin/true"),
+        *("cat $f/below", "[ -e $f/ ]", "busybox cat $f/below", "busybox env -i /bin/cat $f", "busybox env -i rm $f"),
     ],
 )
 async def test_another_ranks_use_fails_the_job_on_any_node(job, name, node, use):
@@ -38,6 +39,22 @@ async def test_another_ranks_use_fails_the_job_on_any_node(job, name, node, use)
     assert not job.failures
     await (await job.process(node, rank=5)).shell(f"f={name}; {use} || true; rm -f $f.2")
     assert f"two ranks use {name}," in first_failure(job)
+
+
+async def test_so_does_one_by_way_of_the_owners_descriptor(job, name):
+    (maker,) = await job.start(1)
+    path = await maker("f'/proc/{os.getpid()}/fd/{os.open(path, os.O_RDWR | os.O_CREAT)}'", path=name)
+    await maker.shell(f"cat {path}")
+    assert not job.failures
+    await (await job.process(0, rank=5)).shell(f"cat {path} || true")
+    assert f"two ranks use {name}," in first_failure(job)
+
+
+async def test_the_owner_is_still_known_once_a_static_program_has_cleared_its_variables(job, name):
+    await job.start(1)
+    owner = await job.process(0, rank=5)
+    uses = f"busybox env -i /bin/cat {name}; cat {name}/below || busybox env -i /bin/rm {name}"
+    assert await owner.shell(f"echo 7 > {name}; {uses}") == "7\n"
 
 
 async def test_of_two_ranks_that_make_a_name_at_once_one_finds_the_other(job, name):

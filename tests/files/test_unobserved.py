@@ -231,6 +231,20 @@ async def test_a_static_program_reads_the_jobs_copy_by_the_absolute_paths_that_i
         assert await a.shell(f"{raw}/static r {path} || echo $?") == f"{ord(letter)}\n"
 
 
+async def test_a_static_program_reads_the_jobs_copy_through_the_nodes_own_links(job, kernel, tmp_path):
+    (outside := tmp_path / "outside").mkdir()
+    for name, text in (("current", job.inputs), ("above", job.inputs.parent), ("last", job.inputs / "year")):
+        (outside / name).symlink_to(text)
+    for name in ("year", "removed"):
+        (job.inputs / name).write_text("old\n")
+    (a,) = await job.start(1)
+    await a.shell(f"echo new > year; echo new > made; rm removed; ln -s {outside}/current/made back")
+    for path in ("current/year", "current/made", f"above/{job.inputs.name}/year", "last", "current/back"):
+        assert await a.shell(f"echo {outside}/{path} | busybox xargs busybox cat") == "new\n", path
+    assert await a.shell(f"echo {outside}/current/removed | busybox xargs busybox cat || echo absent") == "absent\n"
+    assert await a.shell(f"echo {outside}/last | busybox xargs busybox readlink") == f"{job.inputs}/year\n"
+
+
 def build_with_path(tmp_path, path, call, *flags):
     """It exits with what the call returns."""
     head = "#include <fcntl.h>\n#include <sys/stat.h>\n#include <sys/syscall.h>\nstruct stat status; char byte;"

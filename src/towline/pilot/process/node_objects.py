@@ -29,6 +29,12 @@ def is_shared_memory(path: bytes) -> bool:
     return os.path.dirname(path) == SHARED_MEMORY_DIR
 
 
+def name_in_memory(path: bytes) -> bytes | None:
+    """The name in /dev/shm, other than a folder's, at which a real path ends or past which it tries to go on."""
+    first = b"/".join(path.split(b"/")[:4])
+    return first if is_shared_memory(first) and (first == path or not os.path.isdir(first)) else None
+
+
 class NodeObjects:
     def __init__(self, run_dir: RunPath, fence: NoFence) -> None:
         """With no fence the notes lie behind a link, where other jobs' proxies see them."""

@@ -289,11 +289,12 @@ class JobSoftware:
     async def _find_for_raw_call(self, path: bytes, follows: bool, reads: bool, own: bool) -> bytes:
         """Returns the real path. Raises OSError with an error for the call."""
         assert self._view
-        if broadcast := await self._broadcast_to(os.fsdecode(path)):
+        shown = self._view.shown(os.fsdecode(path))  # a relative path may start in the copy of a brought folder
+        if broadcast := await self._broadcast_to(shown):
             return os.fsencode(broadcast)
         use = (Use.FOLLOW if follows else Use.KEEP_LINK) | (Use.READ if reads else Use.FOLLOW)
         try:
-            real = (await self._find_data(self._view, os.fsdecode(path), use, own=own)).real
+            real = (await self._find_data(self._view, shown, use, own=own)).real
             if self._recorder and (os.path.isdir(real) or os.path.islink(real)):  # the call may be `stat`
                 await self._recorder.note_date(os.path.realpath(real) if follows else real)
             return os.fsencode(real)

@@ -36,8 +36,7 @@ from towline.pilot.files.tracing.glibc_messages import GlibcMessages
 from towline.pilot.files.tracing.raw_calls import RawCalls
 from towline.pilot.files.tracing.raw_paths import RawPaths, path_given, resolve
 from towline.pilot.files.tracing.tracer import Tracer
-from towline.pilot.process.node_objects import is_shared_memory
-from towline.pilot.process.pids import rank_of
+from towline.pilot.process.node_objects import is_shared_memory, name_in_memory
 
 _NOTICE, _RESPONSE = struct.Struct("QIIiIQ6Q"), struct.Struct("QqiI")
 _RECEIVE, _RESPOND, _GO_ON = 0xC0502100, 0xC0182101, 1
@@ -172,10 +171,10 @@ class Guard:
         if call not in PATH_CALLS:  # any of these may miss a deferred file, or give one of the job's a name elsewhere
             await self._replica.expect_raw_users()
         for where in filter(None, (each.get(call) for each in (_OPENS, _REMOVES, _REPLACES, _MAKES))):
-            if is_shared_memory(path := resolve(thread, path_given(thread, where, arguments), False)):
-                await self._outside.memory.on_named(path, rank_of(thread))
+            if name := name_in_memory(resolve(thread, path_given(thread, where, arguments), False)):
+                await self._outside.memory.on_named(name, self._paths.rank_of(thread))
         for path, certain in _changed_paths(thread, call, arguments, mounts, self._outside.on_node):
-            rank = rank_of(thread) if is_shared_memory(path) else None
+            rank = self._paths.rank_of(thread) if is_shared_memory(path) else None
             if mounts.is_stand_in(path):
                 return await self._outside.judge(mounts.shown_path(path), certain=certain) or errno.EROFS
             # What such calls do to names in the job's directory is found by `audit.py`, unless they undo it in time.

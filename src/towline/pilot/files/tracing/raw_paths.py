@@ -22,7 +22,8 @@ from towline.pilot.files.replica.replica import Replica
 from towline.pilot.files.tracing.filters import LOOKS, PATH_CALLS, PathArguments
 from towline.pilot.files.tracing.glibc_calls import Part, part_at
 from towline.pilot.files.tracing.unobserved import reads_by_itself
-from towline.pilot.process.node_objects import SHARED_MEMORY_DIR, is_shared_memory
+from towline.pilot.process import procfs
+from towline.pilot.process.node_objects import SHARED_MEMORY_DIR, name_in_memory
 from towline.pilot.process.pids import rank_of
 from towline.protocol.software import MACHINES_PATH
 
@@ -49,6 +50,7 @@ class RawPaths:
     def __init__(self, replica: Replica, outside: Outside, inputs: OutsideInputs, admit: Admitter) -> None:
         self._replica, self._outside, self._inputs, self._admit = replica, outside, inputs, admit
         self.find: Finder | None = None  # knows what the job has brought, and what it has left behind
+        self.traced_ranks: dict[int, int | None] = {}  # by the thread of ours that follows the program
 
     @property
     def is_unwatched(self) -> bool:
@@ -59,6 +61,12 @@ class RawPaths:
         """For a path that the kernel returns. The top of the files keeps its name, or /dev/fd/800 would loop."""
         shown = self._replica.mounts.shown_path(returned)
         return shown if returned.endswith(shown) and shown else returned
+
+    def rank_of(self, thread: int) -> int | None:
+        """A static program may have cleared the variable that tells it, for itself or for a child."""
+        if (rank := rank_of(thread)) is not None:
+            return rank
+        return self.traced_ranks.get(int(procfs.table(thread, "status")[b"TracerPid"]))
 
     async def detour(self, thread: int, address: int, number: int, arguments: Sequence[int]) -> Detour | None:
         """None if the call at `address` is right as it is. Raises Unmapped, or OSError with an error for the call."""
@@ -71,9 +79,9 @@ class RawPaths:
             is_jobs = self._outside.is_inside(reached + b"/") and not mounts.is_stand_in(reached)
             is_withheld = reads and self._outside.is_of_another_process(reached)
             if reached == SHARED_MEMORY_DIR and reads:
-                await self._outside.memory.on_listed_unseen(rank_of(thread))
-            elif is_shared_memory(reached):
-                await self._outside.memory.on_named(reached, rank_of(thread))
+                await self._outside.memory.on_listed_unseen(self.rank_of(thread))
+            elif name := name_in_memory(reached):
+                await self._outside.memory.on_named(name, self.rank_of(thread))
         except OSError:  # the process has gone or cannot be read, or the call is about to fail by itself
             return None
         if is_withheld:
@@ -90,6 +98,11 @@ class RawPaths:
         except OSError:
             return None
         wanted = await self._find(reached if _KERNELS.match(path) else path, follows, reads, own)
+        for _ in range(_MOST_LINKS):
+            inward = None if self._outside.is_inside(wanted) else _into_mount(thread, wanted, follows, mounts)
+            if not inward or inward == wanted:
+                break
+            wanted = await self._find(inward, follows, reads, own)
         if self._outside.is_inside(wanted):
             await self._replica.expect_raw_users()
         if reads and os.path.isfile(wanted) and self._outside.is_compared(real := os.path.realpath(wanted)):
@@ -168,15 +181,31 @@ def _text_at(thread: int, address: int) -> bytes:
 
 def resolve(thread: int, path: bytes, follow: bool, mounts: Mounts | None = None) -> bytes:
     """Like `realpath`, but /proc/self, through which /dev/fd leads, is the thread's."""
+    real, names = _walk(thread, path, follow, mounts)
+    if names is not None:
+        raise Unmapped(real)
+    return real
+
+
+def _into_mount(thread: int, path: bytes, follow: bool, mounts: Mounts) -> bytes | None:
+    """The submitter's path, if the node's own links lead to a place of which the job has a copy."""
+    with contextlib.suppress(OSError):
+        real, names = _walk(thread, path, follow, mounts)
+        return None if names is None else b"/".join((real, *names))
+    return None
+
+
+def _walk(thread: int, path: bytes, follow: bool, mounts: Mounts | None) -> tuple[bytes, list[bytes] | None]:
+    """Where the kernel arrives. If it would enter one of the `mounts`, that place and the names that are left."""
     real, names, links = b"/", [name for name in path.split(b"/") if name], 0
     while names:
         real = os.path.normpath(os.path.join(real, names.pop(0)))
         if mounts and mounts.is_mounted(real) and not mounts.leads_to_own(real):
-            raise Unmapped(real)
+            return real, names
         if real in (b"/proc/self", b"/proc/thread-self"):
             real = b"/proc/%d" % thread
         elif (names or follow) and os.path.islink(real) and (links := links + 1) <= _MOST_LINKS:
             target = os.readlink(real)
             real = b"/" if target.startswith(b"/") else os.path.dirname(real)
             names[:0] = [name for name in target.split(b"/") if name]
-    return real
+    return real, None

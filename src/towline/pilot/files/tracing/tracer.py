@@ -31,7 +31,7 @@ from towline.pilot.files.tracing.traced_owner import TracedOwner
 from towline.pilot.files.tracing.unobserved import reads_by_itself
 from towline.pilot.process import job_input, layout, procfs
 from towline.pilot.process.disarmed import is_disarmed
-from towline.pilot.process.pids import NOBODY
+from towline.pilot.process.pids import NOBODY, rank_of
 from towline.pilot.run_directory import RunPath
 
 _GET_REGISTERS, _SET_REGISTERS, _DETACH, _TO_NEXT_CALL, _SEIZE, _INTERRUPT, _LISTEN = (
@@ -199,6 +199,8 @@ class _Family:
     def follow(self, thread: int, attached: concurrent.futures.Future[bool]) -> None:
         if is_attached := _ptrace(_SEIZE, thread, 0, _OPTIONS) == 0:
             self._owner = TracedOwner.of(thread)
+            with contextlib.suppress(OSError):  # it has been killed
+                self._paths.traced_ranks[threading.get_native_id()] = rank_of(thread)
             _ptrace(_INTERRUPT, thread, 0, 0)
         attached.set_result(is_attached)
         with contextlib.suppress(ChildProcessError):
@@ -210,6 +212,7 @@ class _Family:
                     _ptrace(request, thread, 0, number)
                 else:
                     self._forget(thread)
+        self._paths.traced_ranks.pop(threading.get_native_id(), None)
 
     def _forget(self, thread: int) -> None:
         self._pages.pop(thread, None)
