@@ -1,6 +1,7 @@
 """Scripts as people write them, under real proxies, moved between two nodes until they end."""
 
 import asyncio
+import itertools
 import shutil
 import subprocess
 import sys
@@ -16,8 +17,12 @@ from towline.protocol.jobs import Stored
 from towline.protocol.orders import CutFailed, CutStored, Exited, Started, TakeCut
 
 
+def is_exit_or_cut(number):
+    return lambda report: isinstance(report, Exited) or report.cut == number
+
+
 async def run_with_moves(tmp_path, inputs, *argv, ranks=2, **options):
-    """Returns stdout, the working directory and the number of moves."""
+    """Returns stdout, the working directory and the number of moves. The first of those makes `moved`."""
     async with Rig(tmp_path) as rig:
         nodes = await rig.add_nodes("a", "a")
         spec = await rig.spec(ranks, *argv, inputs=inputs, **options)
@@ -26,16 +31,19 @@ async def run_with_moves(tmp_path, inputs, *argv, ranks=2, **options):
             run = rig.launch(spec, nodes[moves % 2 :], resume)
             await run.report(Started)
             await asyncio.sleep(0.1)
-            run.nodes[0].order(TakeCut(incarnation=run.incarnation, cut=1))
-            report = await run.report(CutStored | CutFailed | Exited)
-            if isinstance(report, CutFailed):
+            for cut in itertools.count(1):
+                run.nodes[0].order(TakeCut(incarnation=run.incarnation, cut=cut))
+                report = await run.report(CutStored | CutFailed | Exited, is_exit_or_cut(cut))
+                if not isinstance(report, CutFailed):
+                    break
                 assert not report.lasting, report
-                report = await run.report(Exited)
+                await asyncio.sleep(0.1)
             if isinstance(report, Exited):
                 assert report.failure is None
                 return await rig.printed(report), await rig.fetch(report), moves
             await run.stop()
             resume, moves = Stored(root=report.root, sites=report.sites), moves + 1
+            (tmp_path / "moved").touch()
 
 
 SHELL = """#!/bin/bash
@@ -219,7 +227,7 @@ async def test_ids_beyond_the_first_node_are_short_and_hold_in_rare_calls(tmp_pa
 
 
 MONITOR = """
-import psutil, subprocess, time
+import os, psutil, subprocess, sys, time
 def watch():
     child = psutil.Process(subprocess.Popen(["sleep", "600"]).pid)
     assert abs(float(open("/proc/uptime").read().split()[0]) - time.clock_gettime(time.CLOCK_BOOTTIME)) < 60
@@ -228,6 +236,8 @@ children = []
 for _ in range(4):
     children.append(watch())
     time.sleep(0.3)
+while not os.path.exists(sys.argv[1]):
+    time.sleep(0.05)
 print([child.is_running() for child in children])
 for child in children:
     child.kill()
@@ -236,7 +246,7 @@ for child in children:
 
 async def test_a_monitor_knows_its_children_again_after_moves(tmp_path):
     (inputs := tmp_path / "inputs").mkdir()
-    printed, _, moves = await run_with_moves(tmp_path, inputs, sys.executable, "-c", MONITOR)
+    printed, _, moves = await run_with_moves(tmp_path, inputs, sys.executable, "-c", MONITOR, str(tmp_path / "moved"))
     assert printed == "[True, True, True, True]\n" * 2 and moves
 
 
