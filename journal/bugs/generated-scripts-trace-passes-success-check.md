@@ -14,6 +14,6 @@ script, or a log's own words would be taken for a command.
 **A wrong guess.** I took the submitted batch script for one of the given scripts, and the second form still passed. That script runs from
 a copy, so the job never reads the input. The copy is now searched too, which `tests/cli/test_success_files.py` tests.
 
-**What stays.** A script is not seen if it was put together with `echo` or `printf`, and has been removed by the job's end.
+**Later.** A model checking a record of the core put the text together with `printf`, and removed the script before the job's end. No script then shows the text. So if any script may turn tracing on, a line that begins with the usual prompt and `grep` is now a trace in any case (`test_the_trace_of_a_search_is_known_though_its_script_is_gone`). Doing so for every command's name was rejected, since a model may well print `++ test PASSED`.
 
 **Test.** `test_nor_does_the_trace_of_a_script_that_the_job_wrote_or_of_a_here_document` in `tests/pilot/test_success_after_mpi_init.py`.

@@ -125,3 +125,9 @@ def test_a_message_may_name_the_command_that_handles_the_text(tmp_path, start, i
     command = [*script[2:].partition("\n")[0].split(), "script", "1"]
     said = subprocess.run(command, cwd=tmp_path, stdout=subprocess.PIPE, stderr=subprocess.STDOUT).stdout
     assert holds_words([said], TEXT, trace_pattern(TEXT, [script], {})) == is_printed
+
+
+@pytest.mark.parametrize("line", ["+ grep -c 'NORMAL END' log", "++ LC_ALL=C egrep 'NORMAL END' log"])
+def test_the_trace_of_a_search_is_known_though_its_script_is_gone(line):
+    traced = trace_pattern(TEXT, ["""printf "set -x; grep -c 'NORMAL %s' log" END >leg; sh leg; rm leg"""], {})
+    assert not holds_words([line.encode()], TEXT, traced) and holds_words([b"+ NORMAL END +"], TEXT, traced)

@@ -20,6 +20,7 @@ _ASSIGNMENT = re.compile(rf"(\w+) ?= ?((?:{_QUOTED}|\S)*+)\s*", re.S)
 _NAMED = re.compile(r"\b(\w+) ?=|\b(?:for|foreach|setenv) (\w+)")
 _CONDITION = re.compile(r"(if|while)\b")
 _USUAL_PROMPT = r"\++(\S+:\d+>)? "  # zsh adds the script and the line
+_SEARCHES = r"[efz]?grep\s"
 _SETS_PROMPT = re.compile(rf"(?:\bPS4([+:]?)=|\bsetenv PS4 +)((?:{_QUOTED}|[^\s;&|)])*+)", re.S)
 _WORD = re.compile(r"[\w./+-]+")
 _PASSES_ON = re.compile(r"\b(cat|tee|sed|tr|envsubst)\b(?!.*\.(awk|sed|py|pl|R|ncl)\b)")  # unless it writes a program
@@ -52,6 +53,7 @@ def trace_pattern(text: str, scripts: Collection[str], env: Mapping[str, str]) -
     written = [command for each in scripts if may_trace for part in _written(each) for command in _commands(part)]
     visible = [each for each in prompts if not re.fullmatch(each, "")]
     patterns = _after(visible, _any_start(text, commands + _with_nested(written), names)) if written else []
+    patterns += _after([_USUAL_PROMPT], _SEARCHES) * may_trace  # in a script that the job has made and removed
     if not any(map(_WITHOUT_PROMPT.search, scripts)):
         return "|".join(patterns + _after(prompts, starts))
     verbatim = []
