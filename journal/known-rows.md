@@ -163,4 +163,4 @@ See [excuses-in-fault-tests](excuses-in-fault-tests.md).
 |---|---|---|
 | E1 | In a campaign of faults, a rank's `popen` gave nothing. | The campaign had probably killed that child, since a directed kill gave the same words. Not tried again. |
 | E2 | In a campaign of deliveries, no process had been restored. | No fault had struck a pilot, and the test now adds one. Not tried again. |
-| E3 | Equal chunks that arrived together each reserved room. The fix left out packs that nodes write themselves. | It shows, and costs only a cut. Four nodes with the same 169 MB filled a quota of 400 MB, since a pack keeps its duplicates. That cut failed, and the next counted 4 s later. A cut before a pilot's end was not tried. |
+| E3 | Equal chunks that arrived together each reserved room. The fix left out packs that nodes write themselves. | It shows, and costs only a cut. Four nodes with the same 169 MB filled a quota of 400 MB, since a pack keeps its duplicates. That cut failed, and the next counted 4 s later. A cut before a pilot's end was not tried. It has no test: in five later runs on four real proxies, with 15 MB under 55 MB and 169 MB under 400 MB, the first cut was stored. |
