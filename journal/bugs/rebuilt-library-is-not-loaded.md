@@ -1,6 +1,6 @@
 # A job on one machine rebuilds its model's library, and the model silently runs with the old build in the user's directory
 
-**Fixed.** The first four tests of `tests/end_to_end/test_rebuilt_libraries.py` show it.
+**Fixed.** `tests/end_to_end/test_rebuilt_libraries.py` shows it.
 
 Kind: wrong answer
 Rank: 2
@@ -26,6 +26,6 @@ Four more shapes had that cause:
 | A program outside the directory has a run path into it | It is searched like one of the job's. |
 | A site's library needs one that the job has put on `LD_LIBRARY_PATH` | That need is searched too. |
 
-Taking the folder off the loader's path was not chosen, since a `DT_RUNPATH` would lead there again. It costs a second look at each absolute folder that is searched. A library outside the directory whose own run path leads into it is not followed, if neither its program nor `LD_LIBRARY_PATH` has to do with the job's files.
+Taking the folder off the loader's path was not chosen, since a `DT_RUNPATH` would lead there again. It costs a second look at each absolute folder that is searched.
 
 **For users.** On one machine, a job that rebuilt or removed a library in a folder on `LD_LIBRARY_PATH` could run with the build from before the job, so check such results.

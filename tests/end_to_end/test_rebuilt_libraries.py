@@ -17,8 +17,8 @@ PLUG_IN = "int levels(void);\nint factor(void) { return levels(); }"
 
 
 @pytest.fixture
-def work(tmp_path):
-    (work := tmp_path / "in put").mkdir()
+def work(tmp_path, request):
+    (work := tmp_path / getattr(request, "param", "in put")).mkdir()
     (work / "lib").mkdir()
     compile_c(work, "host", HOST)
     for name, number in (("lib/libgrid.so", 1), ("new.so", 2), ("../other.so", 3)):
@@ -52,6 +52,34 @@ def test_the_library_path_leads_to_the_jobs_build_before_the_run_path(compare, w
 def test_a_program_outside_whose_run_path_is_the_jobs_folder_gets_the_jobs_build(compare, work):
     compile_c(work, "../model", MODEL, "-Llib", "-lgrid", f"-Wl,-rpath,{work}/lib")
     assert compare("cp new.so lib/libgrid.so", 'top=$(dirname "$PWD")', "$top/model") == ["2"]
+
+
+def test_a_link_outside_leads_the_loader_to_the_jobs_build(compare, work):
+    (work.parent / "folder").symlink_to(work / "lib")
+    (work.parent / "libgrid.so").symlink_to(work / "lib/libgrid.so")
+    compile_c(work, "lib/libplug.so", "int factor(void) { return 1; }", "-shared")
+    compile_c(work, "plug.so", "int factor(void) { return 2; }", "-shared")
+    compile_c(work, "../model", MODEL, "-Llib", "-lgrid")
+    lines = ["cp new.so lib/libgrid.so", "cp plug.so lib/libplug.so", 'top=$(dirname "$PWD")']
+    lines += [
+        "LD_LIBRARY_PATH=$top/folder $top/model",
+        "LD_LIBRARY_PATH=$top $top/model",
+        "./host $top/folder/lib%s.so",
+    ]
+    assert compare(*lines) == ["2", "2", "42"]
+
+
+@pytest.mark.parametrize("work", ["in put", "1991-01-01T00:00"], indirect=True)
+def test_a_colon_or_a_blank_in_the_directorys_path_loses_no_library(compare, work):
+    compile_c(work, "model", MODEL, "-Llib", "-lgrid", "-Wl,-rpath,lib")
+    subprocess.run(["tar", "czf", "built.tgz", "--remove-files", "model"], cwd=work, check=True)
+    lines = [
+        "tar xf built.tgz; export LD_LIBRARY_PATH=.",
+        "./model",
+        "LD_PRELOAD=./new.so ./model",
+        "LD_PRELOAD=new.so ./model",
+    ]
+    assert compare(*lines) == ["1", "2", "2"]
 
 
 def test_a_library_that_the_job_has_removed_is_not_loaded(compare, work):

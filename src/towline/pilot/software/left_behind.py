@@ -79,6 +79,14 @@ class NamedByPath(CannotShow):
         )
 
 
+class CannotPreload(CannotShow):
+    def __init__(self, entry: str, path: str) -> None:
+        super().__init__(
+            f"{entry} in LD_PRELOAD leads to {_shown(path)}, whose colon or blank the loader would take for the end of "
+            "the path. Name it by a relative path without `..` or links, or rename its folder."
+        )
+
+
 class NotBrought(CannotShow):
     def __init__(self, path: str, was: Was, site: str) -> None:
         doubt = "may have existed" if was is Was.UNKNOWN else "existed"

@@ -58,6 +58,7 @@ class Search:
     looked_in_job: bool = False  # the search looked in the job's directory or in /dev/shm, so its result may change
     tried: set[str] = field(default_factory=set)
     _has_tuned_builds: dict[str, bool] = field(default_factory=dict)
+    _folders: dict[str, str] = field(default_factory=dict)
 
     def can_change(self) -> bool:
         """Whether anything that the job does could give this search another result."""
@@ -127,12 +128,22 @@ class Search:
     async def _is_up_to_job(self, name: str, user: Loaded) -> bool:
         """Whether a folder of the job's, in which the loader seeks a need of a site's library, has or has had it."""
         folders = [] if "/" in name else user.search_path(self.library_path)
-        for path in filter(self.view.is_jobs, (os.path.join(self.cwd, folder, name) for folder in folders)):
+        paths = (self._past_links(os.path.join(self.cwd, folder, name)) for folder in folders)
+        for path in filter(self.view.is_jobs, paths):
             self.looked_in_job = True
             await self.view.expect_look(found := self.view.peek(path, own=self.own)[0])
             if self.view.exists(found) or os.path.exists(path):
                 return True
         return False
+
+    def _past_links(self, path: str) -> str:
+        """As `View.past_nodes_links`, but a folder is walked only once."""
+        if os.path.islink(path):
+            return self.view.past_nodes_links(path)
+        folder, name = os.path.split(path)
+        if folder not in self._folders:
+            self._folders[folder] = self.view.past_nodes_links(folder)
+        return path if self._folders[folder] == folder else os.path.join(self._folders[folder], name)
 
     def _at_site(self, name: str, user: Loaded) -> Found | None:
         directories = [""] if "/" in name else user.search_path(self.library_path)
@@ -152,7 +163,7 @@ class Search:
     async def find(self, name: str, user: Loaded) -> Library | None:
         """Finds one library for `user`. Returns None to leave the search to the loader. Raises NotBrought."""
         if "/" in name:
-            path = os.path.join(self.cwd, name.replace("$ORIGIN", os.path.dirname(user.path)))
+            path = self._past_links(os.path.join(self.cwd, name.replace("$ORIGIN", os.path.dirname(user.path))))
             self.tried.add(path)
             self.looked_in_job |= self.view.may_change(*self.view.peek(path, own=self.own))
             if name.startswith("/"):
@@ -177,11 +188,12 @@ class Search:
         absolute += [entry for each in (user, *user.users()) for entry in each.linkage.rpath]
         absolute = [entry.rstrip("/") for entry in absolute if entry.startswith("/")]
         at_site, missed = [], []
-        for path in itertools.chain(searched, system):
+        for sought in itertools.chain(searched, system):
+            path = sought if sought in system else self._past_links(sought)
             await self._note_tried(path)
             found, links = self.view.peek(path, own=self.own)
             self.looked_in_job |= self.view.may_change(found, links)
-            if name not in self.astray and any(is_within(path, folder) for folder in absolute):
+            if name not in self.astray and (path != sought or any(is_within(path, each) for each in absolute)):
                 await self._note_if_astray(name, path)
             if found.where != "site":
                 if library := await self._try(name, path, user):

@@ -22,7 +22,7 @@ from towline.host.mpich import LIBMPI, MPICH_NAMES, own_libraries
 from towline.pilot.files.tracing.unobserved import interpreter_of
 from towline.pilot.run_directory import RunPath
 from towline.pilot.software.lasting import LastingAnswers
-from towline.pilot.software.left_behind import Misled, NamedByPath
+from towline.pilot.software.left_behind import CannotPreload, Misled, NamedByPath
 from towline.pilot.software.libraries import NO_FILE, Library, Search, needing_only, sites_library
 from towline.pilot.software.links import NOWHERE, SHARED_LINKS, Links, folder_for
 from towline.pilot.software.plain_commands import is_plain_command, without_mpi
@@ -76,6 +76,16 @@ class Caller:
 
 def _entries(text: str, separators: str = "[:;]") -> list[str]:
     return [entry for entry in re.split(separators, text) if entry]
+
+
+def _preload_entry(library: Library, caller: Caller) -> str:
+    """The loader splits LD_PRELOAD at colons and blanks. Children inherit it over a move, so a link would not do."""
+    name = library.name
+    if not re.search("[: ]", library.file):
+        return library.file
+    if "/" in name and os.path.realpath(os.path.join(caller.cwd, name)) != os.path.realpath(library.found.real):
+        raise CannotPreload(name, library.found.shown)
+    return name
 
 
 def _is_an_mpich(library: Library | None, name: str) -> bool:
@@ -226,7 +236,10 @@ class Starter:
             is_own or added or is_mpi or any(view.is_jobs(each) or view.in_shared_memory(each) for each in folders)
         ):
             await search.admit_the_rest(program)
-            return start
+            start.is_lasting &= not search.looked_in_job
+            if not search.order:
+                return start
+            search = self._search(caller, own=search.own)  # a link or a library's run path has led into the job's files
         first = {each: library for each in added if (library := await search.find(each, program))}
         search.libraries |= {name: library for name, library in first.items() if "/" not in name}
         await search.add_needs([program, *(library.loaded for library in first.values())])
@@ -234,7 +247,8 @@ class Starter:
         self._settle_astray(search)
         start.is_lasting &= not search.looked_in_job
         if first:
-            start.env["LD_PRELOAD"] = ":".join(first[each].file if each in first else each for each in preloads)
+            entries = (_preload_entry(first[each], caller) if each in first else each for each in preloads)
+            start.env["LD_PRELOAD"] = ":".join(entries)
         if is_own:
             start.env[PROGRAM_VARIABLE] = found.shown
         own_loader = self._own_loader(program, found) if is_own else None
@@ -312,7 +326,7 @@ class Starter:
         directories = {
             os.path.dirname(each.file): os.path.dirname(each.loaded.path)
             for each in libraries
-            if each.loaded is not NO_FILE
+            if each.loaded is not NO_FILE and not re.search("[:;]", each.file)  # the loader would split its path there
         }
         directories = {file: shown for file, shown in directories.items() if shown not in SYSTEM_LIBRARY_DIRS}
         while len(":".join(directories)) > _LONGEST_SEARCH_PATH:

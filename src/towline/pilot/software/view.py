@@ -4,6 +4,7 @@ The job's own directory comes first, then what its bundle holds, and then the si
 that was brought whole, the site's files are never seen.
 """
 
+import contextlib
 import errno
 import os
 import re
@@ -29,7 +30,7 @@ from towline.protocol.software import (
     Software,
     kind_of,
 )
-from towline.store.tree import MAX_LINKS, Directory, Entry, File, Symlink, is_within
+from towline.store.tree import MAX_LINKS, Directory, Entry, File, Symlink, follow_links, is_within
 
 # A site's program runs on the site's C library, and meets the submitter's system files only where the site lacks them.
 _FOR_ALL_PROGRAMS = re.compile(r"/(usr/(local/)?)?s?bin(/|$)|/etc/|/usr/share/zoneinfo/")
@@ -148,6 +149,20 @@ class View:
 
     def is_jobs(self, path: str) -> bool:
         return self._job.real_path(os.fsencode(self.shown(path))) is not None
+
+    def past_nodes_links(self, path: str) -> str:
+        """Where an absolute path enters the job's files, if this machine's own links lead it there. Else the path."""
+        if self.left_behind.is_surveyed:  # the submitter's links are known then, and `peek` follows them
+            return path
+
+        def link_at(place: bytes) -> bytes | None:
+            with contextlib.suppress(OSError):
+                text = os.readlink(place)
+                return None if self.is_jobs(os.fsdecode(os.path.dirname(place))) else text
+            return None
+
+        place = os.fsdecode(follow_links(os.fsencode(path), link_at))
+        return place if place != os.path.normpath(path) and self.is_jobs(place) and not self.is_jobs(path) else path
 
     def may_change(self, found: Found, links: list[str]) -> bool:
         """Whether the job can make the path lead elsewhere."""
