@@ -17,6 +17,8 @@ Found by: a model testing recent fixes
 
 A call that only reads now tells the proxy of `EIO` and `ESTALE`, if its descriptor or path lies in the job's directory on the node (`native/files/disk_faults.c`). That covers `read`, `open`, `stat`, `access`, `readlink` and listings, since `[ -e FILE ]` and a pattern hide an error just as `read` does. The place is judged by its name, because the disk may not answer. A call that is made where a cut can park it is made a second time where none can, or a checkpoint could hold the error and report it after every restore.
 
+**Wrong first.** With only that, the job restarted three times within the 2 s, and failed with the cause: the node's own check passed, so nothing held it back. A node whose disk has given a job an error, on a read or a write, now counts as sick for a quarter to a half of `lease_s` (`Health.note_refusal`, tested in `tests/pilot/test_health.py`).
+
 A sound call costs nothing more. A page of a mapped file that cannot be read still ends its process with `SIGBUS`, which is loud but is blamed on the program.
 
 **For users.** A script or program that takes a failed read for the end of its file could complete with a wrong result, if an I/O error struck `node_path` for a while.

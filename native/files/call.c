@@ -132,7 +132,8 @@ long run(struct call *call, long (*handler)(struct call *)) {
         call->thread = 0; /* a restore changes it */
         long result = handler(call);
         int detail = call->number == SYS_fallocate ? ONLY_ASKS_FOR_ROOM : 0;
-        if (must_report(call, result)) result = need(call, (struct request){NO_ROOM, .from = -result, .detail = detail});
+        if (must_report(call, result))
+            result = need(call, (struct request){NO_ROOM, .from = -result, .detail = detail});
         release(call);
         if (call->ring && send_to_proxy(&(struct request){RING}, 0, 0)) file_table->doorbell = DOORBELL_ALWAYS;
         call->ring = 0;

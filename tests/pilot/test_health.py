@@ -66,6 +66,17 @@ async def test_a_hung_disk_and_a_failing_fork_are_told_as_they_come_and_go(tmp_p
     await cancel_all([watching])
 
 
+async def test_a_node_whose_disk_gave_a_job_an_error_is_sick_for_a_while_though_its_check_passes(tmp_path):
+    store = SimpleNamespace(nearest_site=lambda: "a", any_answers=lambda _: asyncio.sleep(0, True))
+    health, told = Health(MachineChecks(lambda: [tmp_path]), store, Timing(lease_s=2)), asyncio.Queue()
+    health.on_change = told.put_nowait
+    watching = asyncio.ensure_future(health.watch())
+    await health.checked()
+    health.note_refusal("a read failed")
+    assert [await told.get(), await told.get()] == [Ailment("file", "a read failed"), None]
+    await cancel_all([watching])
+
+
 async def test_a_scripts_failure_is_charged_to_the_node_on_which_its_step_failed(rig):
     exited, _, _ = await outcome(rig, 2, "srun -n 2 sh -c 'exit $SLURM_PROCID' || exit 7", sites="aa")
     assert (exited.exit_status, exited.cause.node.pilot) == (7, "a-1")

@@ -80,6 +80,7 @@ class NodeContext:
     note: Callable[[str], None] = lambda text: None  # for the job's history: its result may differ from a plain run's
     network_dir: Path | None = None  # if its ranks use a libfabric provider: where that keeps its shared memory
     blame_provider: Callable[[str], None] = lambda text: None  # like `break_off`, and the site then avoids it
+    blame_disk: Callable[[str], None] = lambda text: None  # the node then gets no new job for a while
     looks: list[Look] = field(default_factory=list)  # what this node has seen of the submitter's machine. It only grows
 
     @cached_property

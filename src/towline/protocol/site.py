@@ -23,7 +23,7 @@ UNMASKED = "no_cpuid_fault"  # among `cpu_flags`: the node cannot hide its featu
 class Ailment(msgspec.Struct, frozen=True):
     """What a proxy's check has found wrong with its own node."""
 
-    kind: Literal["disk", "hung", "fork", "store"]
+    kind: Literal["disk", "hung", "file", "fork", "store"]
     text: str
     site: str = ""  # whose stores it cannot reach
 

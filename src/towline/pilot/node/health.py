@@ -76,6 +76,8 @@ class Health:
         self._checks, self._store, self._timing = checks, store, timing
         self._of_machine: Ailment | None = None
         self._of_store: Ailment | None = None
+        self._refusal: Ailment | None = None
+        self._refusal_ends_s = 0.0
         self._doubts, self._checked_doubts = 1, 0
         self._changes = Wakeup()
         self.on_change: Callable[[Ailment | None], None] = lambda _: None
@@ -88,6 +90,13 @@ class Health:
         """Has everything checked at once."""
         self._doubts += 1
         self._changes.notify()
+
+    def note_refusal(self, text: str) -> None:
+        """For an error that a job's file has got, and the check may not. A restart at once would only meet it again."""
+        self._refusal = Ailment("file", text)
+        self._refusal_ends_s = asyncio.get_running_loop().time() + self._timing.sick_check_gap_s
+        self._note_machine(self._of_machine, self._checked_doubts)
+        self.doubt()
 
     async def examine(self) -> Ailment | None:
         """Returns what is wrong with the machine now. The store's answer is not waited for."""
@@ -129,6 +138,8 @@ class Health:
         await self._changes.until(lambda: self._doubts > doubts, wait_s)
 
     def _note_machine(self, ailment: Ailment | None, doubts: int) -> None:
+        if not ailment and asyncio.get_running_loop().time() < self._refusal_ends_s:
+            ailment = self._refusal
         before, self._of_machine, self._checked_doubts = self.ailment, ailment, doubts
         self._tell(before)
         self._changes.notify()

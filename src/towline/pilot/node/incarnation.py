@@ -122,6 +122,7 @@ class NodeIncarnation:
             note=self._note,
             network_dir=self._hold_network_directory(),
             blame_provider=lambda why: self.break_off(why, functools.partial(NetworkFault, provider=self._network)),
+            blame_disk=node_resources.health.note_refusal,
             fence=makers.fence(node_resources.home, launch, node),
         )
         self._cleanup.callback(self.context.fence.close)

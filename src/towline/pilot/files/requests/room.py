@@ -51,4 +51,5 @@ class Room:
         if code == errno.ENOSPC and shutil.disk_usage(root).free < _FULL_BELOW_BYTES:
             self._cuts.on_error(CannotFollow(disk_is_full(root)))
         else:
+            self._cuts.context.blame_disk(f"a job's read or write on its disk failed: {os.strerror(code)}")
             self._cuts.context.break_off(f"a read or a write on the disk of {root} failed: {os.strerror(code)}")
