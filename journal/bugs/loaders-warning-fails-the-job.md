@@ -23,4 +23,4 @@ The kernel hands such a write to the proxy, which now sees from its address that
 | The proxy writes the text itself | It cannot move the offset of the process's descriptor without the right to trace it. |
 | Patch the calls | The loader prints before the shim is there. |
 
-Such a line costs a millisecond or two, in which no name changes on that node. The job still fails loudly if the line would overwrite a file's content, as after `>log 2>log`, and before Linux 5.8, where the proxy does not hear of it.
+Such a line costs a millisecond or two, in which no name changes on that node. The job still fails loudly if the line would [overwrite a file's content](abort-message-over-output-fails-the-job.md), and before Linux 5.8, where the proxy does not hear of it.

@@ -17,4 +17,4 @@ Found by: a model testing what unchanged programs see
 
 The tracer now changes what `getcwd`, `readlink` and `readlinkat` return to the submitter's path, in the program's buffer. The program's later calls on that path are led to the job's copy, as any others are. It costs a read and a write of the program's memory for each such call.
 
-An absolute path into the job's files that such a tool gets as an argument or a variable is still replaced by one below `/dev/fd/800`, for nodes that forbid tracing. A tool that prints or resolves that path shows it.
+An absolute path into the job's files that such a tool gets as an argument or a variable is still replaced by one below `/dev/fd/800`, for nodes that forbid tracing. A tool [cannot resolve that path](static-tool-cannot-resolve-absolute-argument.md).
