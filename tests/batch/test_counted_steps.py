@@ -106,3 +106,11 @@ def test_and_into_a_compiled_program(tmp_path, line, variable, job, is_counted):
     subprocess.run(["cc", "-xc", "-", "-o", driver := tmp_path / "driver"], input=source, text=True, check=True)
     steps = counted_steps({"/a/job": job}, binaries={str(driver): launches_in(driver)}, has_tasks=False)
     assert bool(counted_among(steps, ["mpiexec", "-n", "1", "./model"], 1, cores=[1])) == is_counted
+
+
+def test_also_if_it_has_each_word_apart(tmp_path):
+    source = 'int main() { execlp("srun", "srun", "-n", getenv("SLURM_CPUS_ON_NODE"), "./model", NULL); }'
+    source = f"#include <stdlib.h>\n#include <unistd.h>\n{source}"
+    subprocess.run(["cc", "-xc", "-", "-o", driver := tmp_path / "driver"], input=source, text=True, check=True)
+    steps = counted_steps({"/a/job": "./driver"}, binaries={str(driver): launches_in(driver)}, has_tasks=False)
+    assert counted_among(steps, ["srun", "-n", "1", "./model"], 1, cores=[1])

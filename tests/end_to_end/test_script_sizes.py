@@ -93,3 +93,7 @@ def test_nor_can_a_makefile_though_other_steps_run_beside_its_unused_target(me):
     write(me, "#!/bin/sh\n#SBATCH -N 1 --exclusive\nmake; mpiexec -n $SLURM_NNODES echo a; make run EXE=true")
     failed = me("run", "job.slurm", status=1)
     assert failed.stdout == "built\na\n" and "Makefile ran `mpiexec -n 1 true`" in failed.stderr
+    write(me, "mpiexec -n ${1:-$(nproc)} echo b", "go.sh")
+    for recipe, status in (("sh go.sh 1", 0), ("sh go.sh", 1)):
+        write(me, f"all: ; @true\nrun: ; @{recipe}", "Makefile")
+        assert ("go.sh ran" in me("run", "job.slurm", status=status).stderr) == status

@@ -92,7 +92,10 @@ def _overrides_in(code: str, counts: frozenset[str]) -> set[str]:
 
 class _Search:
     def __init__(self, scripts: Mapping[str, str], makefiles: Collection[str], has_tasks: bool) -> None:
-        self._makefiles = makefiles
+        # Not the scripts among them, which get their arguments from a recipe.
+        self._makefiles = [
+            path for path in makefiles if not (scripts[path].startswith("#!") or path.endswith((".sh", ".py")))
+        ]
         self.codes, self._has_tasks = {path: code_of(text) for path, text in scripts.items()}, has_tasks
         self._pythons = {p for p, text in scripts.items() if p.endswith(".py") or "python" in text.partition("\n")[0]}
         self._by_name = {os.path.basename(path): path for path in scripts}

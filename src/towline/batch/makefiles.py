@@ -1,5 +1,6 @@
 """Reads a Makefile as the shell code that it would run if all its targets were made."""
 
+import functools
 import re
 
 MAKE = re.compile(r"(?<![\w.-])g?make(?![\w./-])")
@@ -7,13 +8,18 @@ _ASSIGNMENT = re.compile(r"(?m)^ *(?:(?:export|override) +)*(\w+)[ \t]*(:{0,2}|[
 _REFERENCE = re.compile(r"(?<!\$)\$[({](\w+)[)}]")
 _CONDITION = re.compile(r" *(ifn?(?:eq|def)|endif)\b")
 INCLUDE = re.compile(r"(?m)^ *[-s]?include +(.*)")
-_DEPTH, _MOST_VALUE_CHARS = 5, 500
+_DEPTH, _MOST_VALUE_CHARS, _MOST_LINE_CHARS, _MOST_CHARS = 5, 500, 2000, 1 << 19
 
 
 def as_shell(makefile: str, callers: str = "") -> str:
     """`callers` is the code that may run `make`, and give it variables. One with a single value is written out."""
+    lines = filter(MAKE.search, callers.split("\n"))
+    return _translated(makefile, frozenset(name for line in lines for name in re.findall(r"\b(\w+)=", line)))
+
+
+@functools.lru_cache(maxsize=64)  # for the members of an array
+def _translated(makefile: str, given: frozenset[str]) -> str:
     text = makefile.replace("\\\n", " ").replace("$(shell ", "$( ")
-    given = {name for line in callers.split("\n") if MAKE.search(line) for name in re.findall(r"(\w+)=", line)}
     fixed: dict[str, str | None] = {}
     for name, how, value in _ASSIGNMENT.findall(text):
         fixed[name] = None if name in fixed or name in given or how in ("?", "+", "!") else value.strip()
@@ -21,11 +27,12 @@ def as_shell(makefile: str, callers: str = "") -> str:
 
     def expanded(code: str) -> str:
         for _ in range(_DEPTH):
-            code = _REFERENCE.sub(lambda found: (fixed.get(found[1]) or found[0])[:_MOST_VALUE_CHARS], code[:2000])
+            code = _REFERENCE.sub(lambda found: (fixed.get(found[1]) or found[0])[:_MOST_VALUE_CHARS], code)
+            code = code[:_MOST_LINE_CHARS]
         return _REFERENCE.sub(r"${\1}", code).replace("$$", "$")
 
     settings, recipes = [], []
-    for line in text.split("\n"):
+    for line in (line[:_MOST_LINE_CHARS] for line in text.split("\n")):
         if line.startswith("\t"):
             recipes.append(expanded(line).lstrip("\t @+-"))
         elif found := _ASSIGNMENT.match(line):
@@ -36,6 +43,6 @@ def as_shell(makefile: str, callers: str = "") -> str:
             settings.append("fi" if found[1] == "endif" else "if true; then")
         elif found := INCLUDE.match(line):
             settings += [f". {name}" for name in expanded(found[1]).split()]
-        elif found := re.match(r"[^#=]*:[^#=;]*;(.*)", line):
+        elif found := re.match(r"[^#=:]*:[^#=;]*;(.*)", line):
             recipes.append(expanded(found[1]).lstrip("\t @+-"))
-    return "\n".join([*settings, *recipes])
+    return "\n".join([*settings, *recipes])[:_MOST_CHARS]

@@ -3,15 +3,16 @@
 import contextlib
 import os
 import re
+from collections.abc import Mapping
 from pathlib import Path
 
 from towline.batch.makefiles import INCLUDE, MAKE
-from towline.programs.shell_text import read_script
+from towline.programs.shell_text import read_script, words_in
 from towline.programs.text_inputs import small_files
 
 _USUAL_NAME = re.compile(r"(GNUm|[Mm])akefile.*|.*\.mk")
 _NAMED = re.compile(r"""\s(?:-f *|--(?:make)?file[= ])["']?([\w./+-]+)""")
-_MOST_FILES = 50
+_MOST_FILES, _MOST_WORDS = 50, 2000
 
 
 def makefiles_in(directory: Path) -> list[Path]:
@@ -26,6 +27,20 @@ def read_makefiles(usual: list[Path], directory: Path, callers: str) -> dict[Pat
     while waiting and len(texts) < _MOST_FILES:
         if (path := Path(os.path.normpath(waiting.pop(0)))) not in texts and os.path.isfile(path):
             with contextlib.suppress(OSError):
-                texts[path] = read_script(path)
+                if "\0" in (text := read_script(path)):
+                    continue
+                texts[path] = text
                 waiting[:0] = [path.parent / name for names in INCLUDE.findall(texts[path]) for name in names.split()]
+    return texts
+
+
+def scripts_named_in(recipes: Mapping[Path, str]) -> dict[Path, str]:
+    """The texts of those that lie beside their Makefile, or below it."""
+    texts: dict[Path, str] = {}
+    for makefile, code in recipes.items():
+        words = sorted(word for word in words_in([code]) if word.startswith("./") or word.endswith((".sh", ".py")))
+        for path in (makefile.parent / word for word in words[:_MOST_WORDS] if not word.startswith("/")):
+            with contextlib.suppress(OSError):
+                if len(texts) < _MOST_FILES and os.path.isfile(path) and "\0" not in (text := read_script(path)):
+                    texts |= {path: text} if text.startswith("#!") or path.suffix in (".sh", ".py") else {}
     return texts

@@ -14,7 +14,7 @@ from towline.programs.bundle import Bundle
 from towline.programs.commands import Commands
 from towline.programs.elf import Binary, follow_needs, is_static, linkage
 from towline.programs.machine import Machine
-from towline.programs.makefiles import read_makefiles
+from towline.programs.makefiles import read_makefiles, scripts_named_in
 from towline.programs.modules import ModuleCalls, sets_up_modules
 from towline.programs.mpi import Evidence, has_mpi_inside, spelt_out_in
 from towline.programs.own_modules import own_imports
@@ -218,12 +218,13 @@ class Resolver:
         return mpi
 
     def _recipes(self) -> dict[Path, str]:
-        """If the job runs `make`, its Makefiles as shell code."""
+        """If the job runs `make`, its Makefiles as shell code, and the scripts that only they name."""
         if not self._commands.is_named("make", "gmake"):
             return {}
         callers = self._all_code()
         makefiles = read_makefiles(self._machine.makefiles_in(self._directory), self._directory, callers)
-        return {path: as_shell(text, callers) for path, text in makefiles.items()}
+        recipes = {path: as_shell(text, callers) for path, text in makefiles.items()}
+        return recipes | {path: text for path, text in scripts_named_in(recipes).items() if path not in self.code}
 
     def _run_by_awk(self) -> Iterator[str]:
         for name in _AWK_PROGRAM.findall(self._all_code()) if self._commands.is_named("awk", "gawk", "mawk") else ():

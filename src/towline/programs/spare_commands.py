@@ -5,6 +5,7 @@ be the submitter's (pilot/software/sites_files.py), so these are what lets ordin
 """
 
 import contextlib
+import functools
 import os
 import re
 from collections.abc import Iterable, Iterator
@@ -48,6 +49,7 @@ def commands_in_binary(path: Path) -> list[str]:
     return _that_may_travel(map(os.fsdecode, set(_FIRST_WORD.findall(b"\0" + constants_of(str(path))))))
 
 
+@functools.lru_cache(maxsize=128)
 def commands_in_code(code: str) -> list[str]:
     """The same for shell code, in which a variable's value may begin with a command too."""
     return _that_may_travel(set(_IN_CODE.findall(code)))
