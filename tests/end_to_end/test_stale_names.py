@@ -13,7 +13,7 @@ from tests.support.command import shared_home  # noqa: F401
 
 FILES = (
     "mkdir in; echo 1 >in/a; echo 1 >in/z; echo 1 >case.1; touch GO_ON; echo 0 >era.0; echo 1 >era.1;"
-    " ln -s era.0 forcing; ln -s forcing chained; ln -s m1 current"
+    " ln -s era.0 forcing; ln -s forcing chained; ln -s m1 current; mkdir -p deep/2001; echo 1 >deep/2001/a"
 )
 
 
@@ -26,6 +26,9 @@ FILES = (
         ("ls in | wc -l", "echo 2 >in/b", "/in/b", False),
         ("ls in | wc -l", "rm in/z", "/in/z", True),
         ("find m2 -type f >list", "touch m2/new.nc", "/m2/new.nc", False),
+        ("find in -type f | sort | xargs cat", "echo 2 >in/b", "/in/b", True),
+        ("find deep -type f -exec cat {} +", "echo 2 >deep/2001/b", "/deep/2001/b", True),
+        ("find deep -type f -exec cat {} +", "mkdir deep/2002; echo 2 >deep/2002/a", "/deep/2002", True),
         ("test -e GO_ON", "rm GO_ON", "/GO_ON", False),
         ("test -r GO_ON", "rm GO_ON", "/GO_ON", True),
         ("test -s GO_ON", "echo now >GO_ON", "/GO_ON", False),

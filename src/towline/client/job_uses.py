@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import itertools
 import os
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Mapping
@@ -207,7 +208,10 @@ class JobUses:
             used_ns = {name_of(path): self._found_by_name.get(path) or self.reads.get(path, 0) for path in given}
             written = {name_of(path) for path in left if path in self.writes or path not in self.before.entries}
             paths = list(map(os.fsdecode, (folder, *others)))
-            folders[folder] = Folder(paths, folder == self.before.directory, used_ns, written, missed[folder])
+            listed = {name_of(path) for path in given if path in self._sights.listed}
+            depth = len(list(itertools.takewhile(self._sights.listed.__contains__, parents_of(folder))))
+            is_top = folder == self.before.directory
+            folders[folder] = Folder(paths, is_top, used_ns, written, missed[folder], listed, depth)
         return folders
 
     @functools.cached_property

@@ -5,13 +5,14 @@ Users add files to their folders all day, and the calls do not say what a listin
 2. no pattern accounts for the listing, and it is like a name in that folder, by its ending or but for its numbers.
 
 The job's own directory holds a mix of everything, so less is taken for alike there. Members fill one folder with alike
-names, each for itself, so another job's names count only by a pattern that is sure to have been meant for them.
+names, each for itself, so another job's names count only by a pattern that is sure to have been meant for them, or by
+a command that takes every name in the folder.
 """
 
 import fnmatch
 import os
 import re
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -32,6 +33,8 @@ class Folder(NamedTuple):
     used_ns: Mapping[str, int]  # when the job last used each name that it was given there, or 0
     written: Collection[str]  # the names that it wrote
     missed: Collection[str]  # and those that it looked for in vain, as a shell's pattern that matches nothing is
+    listed: Collection[str] = ()  # the folders in it that the job has listed too
+    depth: int = 0  # how many of those above it the job has listed, without a gap
 
 
 class Listing(msgspec.Struct, array_like=True):
@@ -60,6 +63,8 @@ def listing_of(folder: Folder, times_ns: Mapping[Lister, int], scripts: NameUses
             if not for_jobs or _is_meant_for_others(glob, pattern, folder):
                 matches = filter(re.compile(pattern).fullmatch, folder.used_ns)
                 patterns[pattern] = listed_ns if glob.is_counted else _listed_by_ns(folder, matches, listed_ns)
+    if for_jobs and "program" in times_ns and _was_gathered(folder, scripts):
+        patterns[".*"] = max(patterns.get(".*", 0), _listed_by_ns(folder, folder.used_ns, times_ns["program"]))
     if for_jobs or any(each.folders for each in globs):
         return Listing(patterns)
     given = list(filter(_may_be_data, folder.used_ns))
@@ -89,6 +94,24 @@ def _is_meant_for_others(glob: Glob, pattern: str, folder: Folder) -> bool:
     return glob.is_counted or (is_used and not any(map(matches, folder.written)))
 
 
+def _was_gathered(folder: Folder, scripts: NameUses) -> bool:
+    """The job's uses must bear that out, since it may have passed that command by. As with a pattern, it wrote none."""
+    unused = (name for name, at_ns in folder.used_ns.items() if not at_ns and name not in folder.listed)
+    if folder.is_top or folder.written or not all(map(_BACKUP.fullmatch, unused)):
+        return False
+    paths = [path.split("/") for path in folder.paths]
+    return any(
+        _ends_with(path[: len(path) - depth], each.folders)
+        for each in scripts.gatherings
+        for path in paths
+        for depth in range(1 + folder.depth * each.is_recursive)
+    )
+
+
+def _ends_with(path: Sequence[str], folders: Sequence[str]) -> bool:
+    return bool(path) and all(map(fnmatch.fnmatchcase, reversed(path), reversed(folders)))
+
+
 def _alike(folder: Folder, scripts: NameUses) -> set[str]:
     data, kinds = list(filter(_may_be_data, {*folder.used_ns, *folder.written})), set[str]()
     picked = {kind for name in scripts.names.intersection(data) for kind in _kinds_of(name) if folder.is_top}
@@ -113,8 +136,7 @@ def _may_be_data(name: str) -> bool:
 def _may_apply(glob: Glob, folder: Folder) -> bool:
     if not glob.folders:
         return _starts_in(glob, folder) or not folder.is_top
-    tails = (reversed(path.split("/")) for path in folder.paths)
-    return any(all(map(fnmatch.fnmatchcase, tail, reversed(glob.folders))) for tail in tails)
+    return any(_ends_with(path.split("/"), glob.folders) for path in folder.paths)
 
 
 def _starts_in(glob: Glob, folder: Folder) -> bool:

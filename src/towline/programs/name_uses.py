@@ -40,6 +40,24 @@ _COUNT = re.compile(
 )
 _KEEPS_RESULT = re.compile(r"(?!.*\b(?:echo|printf)\b).*(?:\$\(|`) *")
 _LISTER = re.compile(r"\b(?:ls|find|listdir|scandir|iterdir|walk|readdir|list\.files)\b")
+# These hand on every name in a folder, with nothing in between that could pick some.
+_ALL_NAMES = (
+    rf"\b(?:(?P<find>find)(?: +-L)?|ls(?: +-[1trv]+)*) +(?!-)(?P<word>{_WORD})"
+    r"(?: +-type +f| +-print0?| *2> */dev/null| *\| *sort(?: +-\w+)*)*"
+)
+_NOT_IDLE = r"(?![^;&|\n]*\b(?:rm|rmdir|chmod|chgrp|touch|ls|du|echo|printf)\b)"
+_NO_CHOICE = r"(?:(?!\b(?:if|case|continue|break|grep|done)\b|&&|\|\|)[\s\S])*\bdone\b"
+_GATHERINGS = [
+    re.compile(each, re.MULTILINE)
+    for each in (
+        rf"{_ALL_NAMES} *(?:\| *xargs\b|-exec\b){_NOT_IDLE}",
+        rf"{_ALL_NAMES} *\| *while\b{_NO_CHOICE}",
+        rf"\bfor +\w+ +in +(?:\$\(|`){_ALL_NAMES} *[)`]{_NO_CHOICE}",
+        rf"{_START}{_NOT_IDLE}(?!(?:for|if|elif|while|until|test)\b)[\w./$-]+ [^;&|=\n]*(?:\$\(|`){_ALL_NAMES} *[)`]",
+        r"^([ \t]*)for \w+ in (?:sorted\()?(?:os\.(?:listdir|scandir)|(?:pathlib\.)?Path)\((?P<word>[^()\s]+)\)"
+        r"(?:\.iterdir\(\))?\)?:(?!.*\bif\b).*(?:\n\1[ \t](?!.*\b(?:if|continue|break)\b).*)*$(?!\n\1[ \t])",
+    )
+]
 _TEST = re.compile(rf"(?:\bif[ !]+)?(?:(?:\[\[?|\btest|\()[ !]*-(?P<kind>[aefrsw])|\bls|\bstat) +(?P<word>{_WORD})")
 _HARMLESS = re.compile(
     r"(?:\s|[!{}]|\b(?:if|then|else|fi|endif)\b)*"
@@ -60,6 +78,13 @@ class Glob(NamedTuple):
     def is_bare(self) -> bool:
         """As `*` and `$DATA/*` are, which may stand for any name in any folder."""
         return not self.folders and not re.search(r"\w", re.sub(VARIABLE, "", self.name))
+
+
+class Gathering(NamedTuple):
+    """A command that uses every name in a folder, as `find obs -type f | xargs cat` does."""
+
+    folders: tuple[str, ...]  # as in `Glob`
+    is_recursive: bool
 
 
 class NameUses:
@@ -90,6 +115,14 @@ class NameUses:
         counted = {(glob.folders, glob.name) for count in kept for glob in _globs_in(count["word"])}
         idle = {glob._replace(is_idle=True) for glob in _globs_in("\n".join(_IDLE.findall(code)))}
         return idle | {glob._replace(is_counted=(glob.folders, glob.name) in counted) for glob in _globs_in(used)}
+
+    @functools.cached_property
+    def gatherings(self) -> set[Gathering]:
+        found = (each.groupdict() for pattern in _GATHERINGS for each in pattern.finditer(self._code))
+        ends = ((glob, each) for each in found for glob in _globs_in(each["word"].rstrip("/") + "/*"))
+        return {
+            Gathering(glob.folders, bool(each.get("find"))) for glob, each in ends if glob.name == "*" and glob.folders
+        }
 
     @functools.cached_property
     def _tests(self) -> list[tuple[str, str, str]]:
