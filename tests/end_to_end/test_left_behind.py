@@ -136,6 +136,25 @@ def test_each_walker_of_the_c_library_finds_all_of_a_brought_folder(run, top, li
     assert printed.splitlines() == [*(f"{each} 6" for each in walkers), "scandirat 1", "found"]
 
 
+def test_a_static_tool_is_shown_the_submitters_paths_and_can_use_them(run, top):
+    """The site has none of the folders above the input directory."""
+    write(top, {"in/era5/wind": "1\n", "data/sub/table": "2\n"})
+    for link, text in {"data/whole": "data/sub", "logical": "in", "in/forcing": "logical/era5"}.items():
+        (top / link).symlink_to(top / text)
+    for folder in ("in", "data"):
+        shutil.copy(shutil.which("busybox"), top / folder)
+    lines = (
+        *("$b realpath $PWD/era5/wind forcing/wind", "$b md5sum $PWD/era5/wind", "$b sh -c 'echo $PWD'"),
+        *("$b mkdir -p $PWD/era5", "$b sh -c 'mkdir -p $(pwd -P)/era5'", f"{top}/data/busybox readlink /proc/self/exe"),
+        *(f"cd {top}/data/sub", "$b pwd -P", "$b realpath ../whole/table", "$b readlink ../whole", "cd $TMPDIR"),
+        *('[ "$($b pwd -P)" = "$(pwd -P)" ]', '[ "$($b realpath .)" = "$(pwd -P)" ]'),
+    )
+    write(top, {"in/go": "\n".join(("set -e; b=$PWD/busybox", *lines))})
+    env = os.environ | {"TMPDIR": str(top / "home"), "PWD": str(top / "in")}
+    wanted = subprocess.check_output(["sh", "go"], cwd=top / "in", env=env, text=True)
+    assert run("--bring", top / "data", "--", "sh", "go") == wanted
+
+
 def test_a_path_that_a_static_program_is_given_and_never_uses_fails_nothing(run, top, monkeypatch):
     build_reader(top, "-static")
     write(top, {"common/overrides": "found\n", "in/name": "none"})

@@ -245,6 +245,29 @@ async def test_a_static_program_reads_the_jobs_copy_through_the_nodes_own_links(
     assert await a.shell(f"echo {outside}/last | busybox xargs busybox readlink") == f"{job.inputs}/year\n"
 
 
+async def test_a_static_program_can_pass_on_the_paths_that_it_is_shown(job, tmp_path, kernel):
+    """To the loader, a script and a socket. The user's directory holds none of these."""
+    sources = {
+        "-shared -o libseven.so": "int seven() { return 7; }",
+        "-o model -L. -lseven": "int main() { return seven(); }",
+        "-static -o call": """#include <sys/un.h>
+            int main(int count, char **words) {
+                struct sockaddr_un to = {1};
+                chdir(words[1]), getcwd(to.sun_path, strlen(words[1]) + 1), strcat(to.sun_path, "/s");
+                return connect(socket(1, 1, 0), &to, sizeof to);
+            }""",
+    }
+    for options, code in sources.items():
+        subprocess.run(["cc", "-w", "-xc", "-", *options.split()], input=code, text=True, cwd=tmp_path, check=True)
+    (a,) = await job.start(1)
+    await a.shell(f"cp {tmp_path}/libseven.so .; printf '#!/bin/sh\\necho $0' > script; chmod +x script")
+    assert await a.shell(f"busybox sh -c 'LD_LIBRARY_PATH=$(pwd -P) {tmp_path}/model' || echo $?") == "7\n"
+    assert await a.shell("busybox env $PWD/script") == f"/dev/fd/800/submitter{job.inputs}/script\n"
+    if len(f"/dev/fd/800/submitter{job.inputs}/s") < 108:
+        await a("(lambda held: [held.bind('s'), held.listen(), held.detach()])(__import__('socket').socket(1))")
+        await a.shell(f"{tmp_path}/call $PWD")
+
+
 def build_with_path(tmp_path, path, call, *flags):
     """It exits with what the call returns."""
     head = "#include <fcntl.h>\n#include <sys/stat.h>\n#include <sys/syscall.h>\nstruct stat status; char byte;"

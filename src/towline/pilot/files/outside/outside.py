@@ -12,12 +12,13 @@ from towline.pilot.files.errors import readable
 from towline.pilot.files.outside.shared_memory import SharedMemory, is_always_allowed
 from towline.protocol.jobs import WRITABLE_VARIABLE
 from towline.protocol.levels import Since
-from towline.protocol.software import CACHES_FOLDER, KNOWN_CACHE, SPARE_SCRIPT
+from towline.protocol.software import CACHES_FOLDER, KNOWN_CACHE, LISTINGS, SPARE_SCRIPT, UNLISTED
 from towline.store.paged.names import TOPS
 
 _KERNEL = (b"/dev/", b"/proc/", b"/sys/")
 _SHARED_MEMORY = b"/dev/shm/"
 _OPTIONAL_IN_MEMORY = re.compile(rb"/dev/shm/joblib_memmapping_\w+")  # its maker then turns to $TMPDIR
+_STAND_INS = re.compile(os.fsencode(f"^({re.escape(LISTINGS)}|{re.escape(UNLISTED)})(?=/)"))
 _ANY_CACHE = re.compile(rb"/(__pycache__|\.cache|\.config|var/cache|compiled/v\d+\.\d+)(/|$)")
 
 
@@ -53,6 +54,11 @@ class Outside:
 
     def is_inside(self, real_path: bytes) -> bool:
         return real_path.startswith(tuple(self._root + top + b"/" for top in TOPS.values()))
+
+    def as_submitted(self, real_path: bytes) -> bytes:
+        """The submitter's path, if this is the node's copy of something that the job has brought."""
+        path, is_brought = self._copies.subn(b"", real_path)
+        return _STAND_INS.sub(b"", path) if is_brought else path
 
     def is_compared(self, real_path: bytes) -> bool:
         """Whether what is read there must be the same on every node."""

@@ -116,6 +116,23 @@ class Mounts:
         real = self._on_disk(follow_links(shown, self._link_at))
         return Path(os.fsdecode(real)) if real else None
 
+    def real_name(self, shown: bytes) -> bytes | None:
+        """As `real_path`, but keeps a last link. For a place on the way that the node lacks, its stand-in."""
+        directory, name = os.path.split(path := shown.rstrip(b"/"))
+        if name and (real := self.real_path(directory)):
+            return os.path.join(bytes(real), name) + shown[len(path) :]
+        return self._on_disk(path) or (None if os.path.lexists(path) else self.on_the_way(path))
+
+    def on_the_way(self, shown: bytes) -> bytes | None:
+        """The stand-in for a directory or link of the submitter's that only leads to a mount."""
+        if (row := self._rows.get(shown)) and row.kind in (Kind.ON_THE_WAY, Kind.LINK_ON_THE_WAY) and row.real:
+            return self._root + row.real.removeprefix(SHOWN_ROOT)
+        return None
+
+    def stable(self, real: bytes) -> bytes:
+        """A name for a path on this node that the kernel understands on every node, in a process of the job."""
+        return SHOWN_ROOT + real.removeprefix(self._root) if is_within(real, self._root) else real
+
     def _on_disk(self, shown: bytes) -> bytes | None:
         """For a path in a mount, of which scratch is one. Links and `..` are not resolved."""
         for scratch in (SHOWN_SCRATCH, SHOWN_ROOT + b"/scratch"):
@@ -152,4 +169,4 @@ class Mounts:
             return real.removeprefix(self._copy)
         if is_within(real, self._root + b"/scratch"):
             return os.fsencode(self.scratch) + real.removeprefix(self._root + b"/scratch")
-        return SHOWN_ROOT + real.removeprefix(self._root) if is_within(real, self._root) else real
+        return self.stable(real)

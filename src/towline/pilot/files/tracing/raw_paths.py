@@ -57,10 +57,15 @@ class RawPaths:
         """Whether this node's filters kill a call that they would otherwise hand to the guard."""
         return bool(self._replica.file_table.header.unwatched)
 
+    @property
+    def mounts(self) -> Mounts:
+        return self._replica.mounts
+
     def as_submitted(self, returned: bytes) -> bytes:
         """For a path that the kernel returns. The top of the files keeps its name, or /dev/fd/800 would loop."""
-        shown = self._replica.mounts.shown_path(returned)
-        return shown if returned.endswith(shown) and shown else returned
+        if self.mounts.paths and self._outside.is_inside(returned + b"/"):
+            return self.mounts.shown_path(returned) or b"/"
+        return self._outside.as_submitted(returned)
 
     def rank_of(self, thread: int) -> int | None:
         """A static program may have cleared the variable that tells it, for itself or for a child."""
@@ -72,9 +77,9 @@ class RawPaths:
         """None if the call at `address` is right as it is. Raises Unmapped, or OSError with an error for the call."""
         mounts, where = self._replica.mounts, PATH_CALLS[number]
         try:
-            if not (given := _text_at(thread, arguments[where[1]])):
+            if not (given := text_at(thread, arguments[where[1]])):
                 return None
-            follows, reads = _use_of(number, arguments)
+            follows, reads = use_of(number, arguments)
             reached = resolve(thread, path := path_given(thread, where, arguments), follows)
             is_jobs = self._outside.is_inside(reached + b"/") and not mounts.is_stand_in(reached)
             is_withheld = reads and self._outside.is_of_another_process(reached)
@@ -91,7 +96,9 @@ class RawPaths:
         if number == EXECVE and is_jobs:  # the client has seen no program that the job has unpacked or built
             await self._admit(os.fsdecode(reached), os.fsdecode(mounts.shown_path(reached)))
         try:
-            if is_jobs or _KERNELS.match(reached) or (own := _is_own_programs(thread, address)) is None:
+            if is_jobs or reached == bytes(self._replica.root) or _KERNELS.match(reached):
+                return None
+            if (own := _is_own_programs(thread, address)) is None:
                 return None
             if not given.startswith(b"/"):
                 path = os.path.join(resolve(thread, path[: -len(given)], True), given)
@@ -105,6 +112,8 @@ class RawPaths:
             wanted = await self._find(inward, follows, reads, own)
         if self._outside.is_inside(wanted):
             await self._replica.expect_raw_users()
+            if number == EXECVE:
+                await self._admit(os.fsdecode(wanted), os.fsdecode(mounts.shown_path(wanted)))
         if reads and os.path.isfile(wanted) and self._outside.is_compared(real := os.path.realpath(wanted)):
             with contextlib.suppress(OSError):
                 await self._inputs.on_opened(real, given)
@@ -124,9 +133,13 @@ class RawPaths:
         if not follows and name not in (b"", b".", b"..") and (real := mounts.real_path(directory)):
             return os.path.join(bytes(real), name)
         shown = mounts.past_own_links(shown) if follows else os.path.join(mounts.past_own_links(directory), name)
-        if self.find:
-            return await self.find(shown, follows, reads, own)
-        return bytes(mounts.real_path(shown) or shown)
+        stand_in = mounts.on_the_way(shown)
+        if stand_in and not follows and (os.path.islink(stand_in) or os.path.islink(shown)):
+            return stand_in  # the node's links on the way may differ from the submitter's
+        found = await self.find(shown, follows, reads, own) if self.find else shown
+        if not self._outside.is_inside(found):  # a mount comes first, even below a directory that is left to the site
+            found = bytes(mounts.real_path(shown) or found)
+        return stand_in if stand_in and not os.path.lexists(found) else found
 
     async def check(self, detour: Detour) -> None:
         """For a call whose path cannot be replaced.
@@ -147,7 +160,7 @@ def _is_alike(detour: Detour) -> bool:
     return False
 
 
-def _use_of(number: int, arguments: Sequence[int]) -> tuple[bool, bool]:
+def use_of(number: int, arguments: Sequence[int]) -> tuple[bool, bool]:
     """Whether the call follows a link at the end of its path, and whether it reads what it finds."""
     if number in LOOKS:
         flags = arguments[_FLAGS_AT[number]] if number in _FLAGS_AT else 0
@@ -168,10 +181,10 @@ def _is_own_programs(thread: int, address: int) -> bool | None:
 def path_given(thread: int, where: PathArguments, arguments: Sequence[int]) -> bytes:
     at = _AT_CWD if where[0] is None else c_int(arguments[where[0]]).value
     start = b"cwd" if at == _AT_CWD else b"fd/%d" % at
-    return os.path.join(b"/proc/self", start, _text_at(thread, arguments[where[1]]))
+    return os.path.join(b"/proc/self", start, text_at(thread, arguments[where[1]]))
 
 
-def _text_at(thread: int, address: int) -> bytes:
+def text_at(thread: int, address: int) -> bytes:
     fd = os.open(f"/proc/{thread}/mem", os.O_RDONLY)
     try:
         return os.pread(fd, _PATH_BYTES, address % 2**63).partition(b"\0")[0]

@@ -23,10 +23,10 @@ from collections.abc import Callable, Container, Sequence
 from towline.host.clock import now_s
 from towline.host.descriptors import pidfd_open
 from towline.pilot.files.errors import Unaimed
-from towline.pilot.files.tracing import raw_ids, traced_signals
+from towline.pilot.files.tracing import raw_ids, shown_paths, traced_signals
 from towline.pilot.files.tracing.filters import ID_ARGUMENTS, MARK, PATH_CALLS, is_an_action, only_looks
 from towline.pilot.files.tracing.glibc_calls import Part, part_at
-from towline.pilot.files.tracing.raw_paths import EXECVE, Detour, RawPaths, path_given
+from towline.pilot.files.tracing.raw_paths import EXECVE, Detour, RawPaths, path_given, use_of
 from towline.pilot.files.tracing.traced_owner import TracedOwner
 from towline.pilot.files.tracing.unobserved import reads_by_itself
 from towline.pilot.process import job_input, layout, procfs
@@ -52,8 +52,7 @@ _MMAP, _GETPID, _SYSCALL_BYTES = 9, 39, 2
 _SIGACTION, _KILL, _FCNTL, _PIDFD_SEND_SIGNAL, _OPENS = 13, 62, 72, 424, (2, 257)
 _SIGNAL_AT = {_KILL: 1, 200: 1, 234: 2}  # by call: also tkill and tgkill
 _STARTS = (56, 57, 58, EXECVE, 435)  # clone, fork, vfork and clone3
-_GETCWD = 79
-_PATH_RETURNED_AT = {_GETCWD: 0, 89: 1, 267: 2}  # by call: also readlink and readlinkat. The buffer's size follows
+_PATHS_BYTES = 2 * mmap.PAGESIZE  # a call takes at most two
 _NOT_YET_MADE = -errno.ENOSYS  # the result register, at the stop before a call
 _TO_BE_MADE_AGAIN = -512  # ERESTARTSYS
 _ARGUMENTS = ("rdi", "rsi", "rdx", "r10", "r8", "r9")
@@ -227,6 +226,7 @@ class _Family:
             is_first, self._has_started = not self._has_started, True
             if is_first:
                 self._to_unignore[thread] = traced_signals.ignored_as_a_shield(thread)
+                shown_paths.restore_words(thread)
             elif _loads_the_shim(thread):
                 self._leaving.add(thread)
             return _TO_NEXT_CALL, 0
@@ -241,7 +241,10 @@ class _Family:
             return _DETACH if has_failed else _TO_NEXT_CALL, 0
         if thread in self._leaving:
             has_shield = (registers.number, registers.rdi) == (_SIGACTION, layout.PARK_SIGNAL)
-            if not has_shield and registers.number not in _STARTS:
+            has_just_started = registers.number == EXECVE and registers.rax != _NOT_YET_MADE
+            stays = has_just_started and shown_paths.may_load_from_mount(thread, self._paths.mounts)
+            if stays or (not has_shield and registers.number not in _STARTS):
+                self._lead_loader(thread, registers)
                 return _TO_NEXT_CALL, 0
             self._forget(thread)
             return _DETACH, 0
@@ -265,8 +268,12 @@ class _Family:
             self._after_call[thread] = _aim(thread, registers, self._members)
         elif registers.number in PATH_CALLS:
             self._before_call(thread, registers)
-        elif registers.number == _GETCWD:
-            self._after_call[thread] = lambda after: self._show_path(thread, after, _GETCWD, arguments)
+        elif registers.number == shown_paths.GETCWD:
+            self._after_call[thread] = lambda after: self._show_path(thread, after, shown_paths.GETCWD)
+        elif registers.number in shown_paths.TAKE_ADDRESSES:
+            self._lead_address(thread, registers)
+        elif registers.number in shown_paths.OTHER_PATHS and not _is_shims(arguments):
+            self._lead(thread, registers, shown_paths.OTHER_PATHS[registers.number])
         elif self._owner and (changed := self._owner.host_arguments(registers.number, arguments)):
             _set_arguments(registers, changed)
             self._after_call[thread] = lambda after: _set_arguments(after, arguments)
@@ -300,9 +307,10 @@ class _Family:
             ):
                 if thread not in self._pages:
                     return self._map_page(thread, registers, before)
-                with open(f"/proc/{thread}/mem", "wb", buffering=0) as memory:
-                    os.pwrite(memory.fileno(), detour.wanted[: mmap.PAGESIZE - 1] + b"\0", self._pages[thread])
-                setattr(registers, _ARGUMENTS[detour.argument], self._pages[thread])
+                # A script keeps the path by which it was started, and may move.
+                is_kept = before.number == EXECVE and os.path.exists(f"/proc/{thread}/fd/800/.board")
+                wanted = self._paths.mounts.stable(detour.wanted) if is_kept else detour.wanted
+                self._replace(thread, registers, {detour.argument: wanted})
         except Exception as error:
             if not isinstance(error, OSError):
                 self._loop.call_soon_threadsafe(self._on_error, error)
@@ -311,34 +319,69 @@ class _Family:
             registers.r9 = MARK
 
         def put_back(after: _Registers) -> None:
+            if before.number in shown_paths.RETURNED_AT and not _is_shims(arguments):
+                self._show_path(thread, after, before.number)
             _set_arguments(after, arguments)
-            if before.number in _PATH_RETURNED_AT:
-                self._show_path(thread, after, before.number, arguments)
 
         self._after_call[thread] = put_back
 
-    def _show_path(self, thread: int, after: _Registers, number: int, arguments: Sequence[int]) -> None:
-        """Makes the path that a call has returned the submitter's, unless its buffer may have cut it short."""
-        address, room_bytes, *_ = arguments[_PATH_RETURNED_AT[number] :]
-        if after.rax <= 0 or (number != _GETCWD and after.rax == room_bytes):
-            return
-        with contextlib.suppress(OSError), open(f"/proc/{thread}/mem", "r+b", buffering=0) as memory:
-            returned = os.pread(memory.fileno(), after.rax, address)
-            shown = self._paths.as_submitted(returned.rstrip(b"\0")) + b"\0" * (number == _GETCWD)
-            if shown != returned:  # a program may count on the zeros that it had put behind the text
-                os.pwrite(memory.fileno(), shown.ljust(len(returned), b"\0"), address)
-                after.rax = len(shown)
+    def _replace(self, thread: int, registers: _Registers, paths: dict[int, bytes]) -> None:
+        """Points arguments, by their index, to other paths."""
+        with open(f"/proc/{thread}/mem", "wb", buffering=0) as memory:
+            for at, (index, path) in enumerate(paths.items()):
+                address = self._pages[thread] + at * mmap.PAGESIZE
+                os.pwrite(memory.fileno(), path[: mmap.PAGESIZE - 1] + b"\0", address)
+                setattr(registers, _ARGUMENTS[index], address)
+
+    def _lead(self, thread: int, registers: _Registers, indexes: Sequence[int]) -> None:
+        """For the paths in these arguments, which need only be led into the mounts."""
+        arguments = _arguments_in(registers)
+        places = shown_paths.places_on_disk(thread, indexes, arguments, self._paths.mounts)
+        if places and thread not in self._pages:
+            return self._map_page(thread, registers, _Registers.from_buffer_copy(registers))
+        if self._owner and (changed := self._owner.host_arguments(registers.number, arguments)):
+            _set_arguments(registers, changed)
+        with contextlib.suppress(OSError):  # it has been killed
+            self._replace(thread, registers, places)
+        self._after_call[thread] = lambda after: _set_arguments(after, arguments)
+
+    def _lead_address(self, thread: int, registers: _Registers) -> None:
+        arguments = _arguments_in(registers)
+        if address := shown_paths.address_on_disk(thread, arguments, self._paths.mounts):
+            if thread not in self._pages:
+                return self._map_page(thread, registers, _Registers.from_buffer_copy(registers))
+            with contextlib.suppress(OSError):
+                self._replace(thread, registers, {1: address})
+                registers.rdx = len(address) + 1
+            self._after_call[thread] = lambda after: _set_arguments(after, arguments)
+
+    def _lead_loader(self, thread: int, registers: _Registers) -> None:
+        """The static parent may have put the submitter's paths into LD_LIBRARY_PATH, which no shim has seen."""
+        arguments = _arguments_in(registers)
+        if put_back := self._after_call.pop(thread, None):
+            put_back(registers)
+        elif registers.rax == _NOT_YET_MADE and registers.number in PATH_CALLS and not _is_shims(arguments):
+            self._lead(thread, registers, [PATH_CALLS[registers.number][1]])
+        _ptrace(_SET_REGISTERS, thread, 0, ctypes.addressof(registers))
+
+    def _show_path(self, thread: int, after: _Registers, number: int) -> None:
+        with contextlib.suppress(OSError):  # it has been killed
+            if number != shown_paths.GETCWD or part_at(thread, after.rip) is not Part.SHIM:  # which does not mark it
+                show = self._paths.as_submitted
+                after.rax = shown_paths.show_returned(thread, number, _arguments_in(after), after.rax, show)
 
     def _fail_call(self, thread: int, registers: _Registers, error: int) -> None:
         registers.number = _GETPID
         self._after_call[thread] = lambda after: setattr(after, "rax", -error)
 
     def _to_nodes_own(self, thread: int, number: int, arguments: Sequence[int]) -> Detour | None:
-        """For a path that has a process's id in it, or that of a file which lists users' ids."""
+        """For a path that has a process's id in it, a hidden link, or a file which lists users' ids."""
         where = PATH_CALLS[number]
         with contextlib.suppress(OSError):  # the call is about to fail by itself
             if found := re.fullmatch(rb"/proc/(\d{7,10})(/.*|)", path := path_given(thread, where, arguments)):
                 return Detour(where[1], path, b"/proc/%d%s" % (raw_ids.host_id(thread, int(found[1])), found[2]))
+            if path in shown_paths.HIDDEN_LINKS and not (use_of(number, arguments)[0] or _is_shims(arguments)):
+                return Detour(where[1], path, path + b"/.")
             if (
                 self._owner
                 and only_looks(number, arguments)
@@ -348,7 +391,7 @@ class _Family:
         return None
 
     def _map_page(self, thread: int, registers: _Registers, before: _Registers) -> None:
-        """Has the thread map a page for paths, and then repeat its call.
+        """Has the thread map pages for paths, and then repeat its call.
 
         A Go program's stack has no room for a path.
         """
@@ -362,7 +405,7 @@ class _Family:
                 after.rax, after.rip = page, before.rip
 
         flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS
-        _set_arguments(registers, (0, mmap.PAGESIZE, mmap.PROT_READ | mmap.PROT_WRITE, flags, -1, 0))
+        _set_arguments(registers, (0, _PATHS_BYTES, mmap.PROT_READ | mmap.PROT_WRITE, flags, -1, 0))
         registers.number, self._after_call[thread] = _MMAP, repeat_call
 
     def _ask(self, thread: int, address: int, number: int, arguments: Sequence[int]) -> Detour | None:
@@ -394,6 +437,11 @@ def _job_input_opened(thread: int, number: int, arguments: Sequence[int]) -> int
 
 def _arguments_in(registers: _Registers) -> list[int]:
     return [getattr(registers, name) for name in _ARGUMENTS]
+
+
+def _is_shims(arguments: Sequence[int]) -> bool:
+    """A dynamically linked Go program has the shim too, which must see the node's paths."""
+    return arguments[5] % 2**64 == MARK
 
 
 def _set_arguments(registers: _Registers, values: Sequence[int]) -> None:
