@@ -1,6 +1,6 @@
 # A static tool resolves an absolute path that it gets as an argument, and is silently told that the job's file is absent
 
-**Open.** `tests/known_issues/cases/static-tool-cannot-resolve-absolute-argument/` shows it.
+**Fixed.** [static-tool-cannot-resolve-absolute-link](static-tool-cannot-resolve-absolute-link.md) has the fix and its tests.
 
 Kind: wrong answer
 Rank: 3
@@ -12,6 +12,5 @@ Got: `realpath` fails with `ELOOP`, although `open` works, and the job completes
 Cause: `with_real_path` in `native/files/static_programs.c` gives the tool a path below `/dev/fd/800`. That link leads to the top of the job's files, and `RawPaths.detour` leads a `readlink` of the top back to the link. Without that loop, the tool would get the node's private path.
 Repeats: 2 of 2
 Control: Passes with a relative path.
-Avoid: Give a static tool relative paths.
 Made by: no fix
 Found by: the model that fixed which library a job loads
