@@ -13,6 +13,7 @@ from tests.files.nodes import running_job
 from towline.pilot.contracts import CannotCut
 from towline.pilot.files import workspace
 from towline.pilot.files.cuts import frozen as cuts
+from towline.pilot.files.requests.requests import Kind, Request
 
 BYTES = 40 << 20  # of 64 MiB
 WRITE = f"""
@@ -80,6 +81,19 @@ async def test_a_write_that_the_disk_refuses_stops_the_incarnation_though_there_
         await a(FAIL_CALL, call=18, number=code)
         assert (await a.attempt("os.pwrite(fd, b'unchecked', 0)")).errno == code
         assert os.strerror(code) in job.breaks.pop() and not job.failures
+
+
+async def test_a_write_that_failed_just_before_room_was_freed_is_tried_again(job):
+    (a,) = await job.start(1)
+    space = job.spaces[0]
+    await a.shell("echo 1 > old; rm old")
+    space._replica.drain()
+    while space._unlinked.files():
+        await space._unlinked.free_now()
+    request = Request(Kind.NO_ROOM, 0, errno.ENOSPC, 0, 0, a.process.pid, b"", b"")
+    answer = space._requests._handlers[Kind.NO_ROOM]
+    assert await answer(request) is None and not job.breaks
+    assert await answer(request) == -errno.ENOSPC and job.breaks.pop()
 
 
 LOOKS = [(17, "os.pread(fd, 1, 0)"), (257, "os.open('day', 0)"), (262, "os.stat('day')"), (217, "os.listdir()")]

@@ -30,6 +30,7 @@ class Unlinked:
         self._dropped_by_all: set[int] = set()
         self._restored: set[int] = set()  # not yet opened again by the processes that had them
         self._cutting = False
+        self.freed_count = 0
         self._sweeps, self._hurry_until_s, self._hurried = 0, 0.0, asyncio.Event()
 
     def files(self) -> set[int]:
@@ -143,6 +144,7 @@ class Unlinked:
                 for file_id in file_ids:
                     if file_id not in replica.pins and not any(view.get(file_id) for view in replica.model.views):
                         replica.forget_unlinked(file_id)
+                        self.freed_count += 1
                         self._dropped_by_all.remove(file_id)
                         self._dropped_here.discard(file_id)
                         self._on_forgotten(file_id)

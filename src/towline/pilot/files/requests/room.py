@@ -19,6 +19,7 @@ _FULL_BELOW_BYTES = 1 << 20
 class Room:
     def __init__(self, replica: Replica, cuts: Cuts, unlinked: Unlinked) -> None:
         self._replica, self._cuts, self._unlinked = replica, cuts, unlinked
+        self._freed_at_last_try: dict[int, int] = {}  # by thread: the count of files that had been freed
         self.handlers: Handlers = {Kind.REMOVED_MUCH: self._on_removed, Kind.NO_ROOM: self._on_full}
 
     async def _on_removed(self, request: Request) -> int:
@@ -41,6 +42,9 @@ class Room:
         took_room = [await frozen.yield_room(self._unlinked.files()) for frozen in self._cuts.frozen[:]]
         if any(took_room):
             await self._unlinked.free_now()
+            return None
+        if self._freed_at_last_try.get(request.thread, 0) < self._unlinked.freed_count:  # perhaps since its error
+            self._freed_at_last_try[request.thread] = self._unlinked.freed_count
             return None
         if request.detail != ONLY_ASKS_FOR_ROOM:
             self._report(code)
