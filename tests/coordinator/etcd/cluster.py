@@ -21,10 +21,10 @@ class Cluster:
     def disk(self, index):
         return self.home.resolve(self.home.deployment.coordinators[index].path)
 
-    async def start(self, *indexes):
+    async def start(self, *indexes, home=None):
         for index in indexes:
             with (self.home.path / f"replica-{index}.log").open("ab") as log:
-                command = [sys.executable, Path(__file__).with_name("replica.py"), self.home.path, str(index)]
+                command = [sys.executable, Path(__file__).with_name("replica.py"), home or self.home.path, str(index)]
                 self.processes[index] = await asyncio.create_subprocess_exec(
                     *command, stdin=-1, stdout=-1, stderr=log, limit=1 << 26
                 )

@@ -6,6 +6,7 @@ import os
 import random
 import re
 import shutil
+import socket
 import ssl
 import subprocess
 import sys
@@ -152,6 +153,29 @@ async def test_one_of_a_pair_may_stop_twice_running_while_the_third_is_silent(cl
             await cluster.kill(1)
             await cluster.start(1)
         assert await cluster.insist("load") == {"key": "2"}
+
+
+async def test_a_replica_that_has_moved_joins_and_stays_while_the_others_have_the_old_file(cluster, tmp_path):
+    old, moved = cluster.home.deployment.coordinators[2], tmp_path / "moved"
+    await cluster.kill(2)
+    await cluster.paired()
+    await cluster.insist("commit", changes={"key": "kept"})
+    shutil.copytree(cluster.home.path, moved, ignore=shutil.ignore_patterns(*(cluster.disk(n).name for n in range(3))))
+    text = cluster.home.file.read_text()
+    host, _ = split_address(old.etcd_peer)
+    with socket.create_server(split_address(old.etcd_peer)), socket.create_server(split_address(old.etcd_client)):
+        with socket.create_server((host, 0)) as one, socket.create_server((host, 0)) as other:
+            for address, free in (old.etcd_peer, one), (old.etcd_client, other):
+                text = text.replace(f'"{address}"', f'"{host}:{free.getsockname()[1]}"')
+    (moved / cluster.home.file.name).write_text(text)
+    with socket.create_server(split_address(old.etcd_peer)):  # the new host cannot listen at the old one's address
+        await cluster.start(2, home=moved)
+        await cluster.settled()
+        for _ in range(30):  # the others would remove it within 0.2 s
+            assert [await cluster.ask(index, "paired") for index in range(3)] == [False] * 3
+            await asyncio.sleep(0.05)
+        await cluster.kill(0)
+        assert await cluster.insist("load") == {"key": "kept"}
 
 
 def flip_in_database(cluster, index, text):

@@ -68,12 +68,12 @@ class Admission:
             if are_the_pair(await self._etcd.members()) == [True, True]:
                 await self._etcd.set_pair(pair, revision)
 
-    async def admit(self, channel: Channel, standing: Standing | None) -> dict[str, str]:
+    async def admit(self, channel: Channel, standing: Standing | None, url: str) -> dict[str, str]:
         if self._is_busy:
             raise Refusal("another replica is joining", "busy")
         applicant = self._applicant = _Applicant(channel)
         index = int(channel.peer.name)
-        name, url = member_name(index), peer_url(self._deployment, index)
+        name, url = member_name(index), url or peer_url(self._deployment, index)
         async with self._changing:
             await self._etcd.barrier()  # every earlier change of members has then been applied here
             # The applicant may be sent this member's data, so all of it is checked first.

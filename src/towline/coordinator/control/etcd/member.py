@@ -30,7 +30,7 @@ from msgspec.structs import replace
 
 from towline.coordinator.control.etcd.admission import CATCH_UP_LIMIT_S, Admission, majority, member_name, peer_url
 from towline.coordinator.control.etcd.client import Etcd, EtcdError, Health, Position
-from towline.coordinator.control.etcd.peers import POLL_EVERY_S, Admit, MemberStatus, Peer, Promote
+from towline.coordinator.control.etcd.peers import POLL_EVERY_S, Admit, GetStanding, MemberStatus, Peer, Promote
 from towline.coordinator.control.etcd.process import Peering, quota_bytes, running_etcd
 from towline.coordinator.control.etcd.revoked import RevokedList
 from towline.coordinator.control.etcd.room import keep_room
@@ -86,6 +86,7 @@ class Member:
     def __init__(self, network: Network, index: int, directory: Path) -> None:
         self._network, self._index = network, index
         self._deployment = network.deployment
+        self._address = str(self._deployment.coordinators[index].etcd_client)
         self._disk = ReplicaDisk(directory)
         self.peers = [Peer(network, other) for other in range(len(self._deployment.coordinators)) if other != index]
         self.status = MemberStatus()
@@ -101,6 +102,8 @@ class Member:
             try:
                 async with contextlib.AsyncExitStack() as stack:
                     etcd = await self._enter(stack)
+                    self._tell_peers(votes_at=self._address)
+                    stack.callback(self._tell_peers, votes_at="")
                     await etcd.retry(functools.partial(etcd.contents, only=()), CATCH_UP_LIMIT_S)
                     await asyncio.to_thread(self._disk.forget_earlier)
                     log.info("the etcd member votes")
@@ -108,6 +111,10 @@ class Member:
             except (OSError, EtcdError) as error:
                 log.warning("the etcd member could not start: %s (see %s/etcd.log)", error, self._disk.directory)
                 await asyncio.sleep(1.0)
+
+    def _tell_peers(self, votes_at: str) -> None:
+        for peer in self.peers:
+            peer.asking = GetStanding(votes_at=votes_at)
 
     def consent(self, wait_id: str) -> bool:
         if self.status.state != "waiting" or self.status.wait_id != wait_id:
@@ -166,7 +173,8 @@ class Member:
         self.status = MemberStatus()
         with contextlib.closing(await leader.connect()) as channel:
             try:
-                members = await channel.call(Admit(standing=standing), dict[str, str])
+                admit = Admit(standing=standing, peer_url=peer_url(self._deployment, self._index))
+                members = await channel.call(admit, dict[str, str])
             except Refusal as refusal:
                 log.debug("not admitted: %s", refusal)
                 if refusal.code == "behind":
@@ -187,7 +195,7 @@ class Member:
             etcd = starting.result()
             await asyncio.to_thread(self._disk.mark_voter)
             try:
-                await channel.call(Promote())
+                await channel.call(Promote(votes_at=self._address))
             except Refusal as refusal:
                 raise EtcdError(str(refusal)) from None
         await etcd.retry(etcd.barrier, _FIRST_VOTE_LIMIT_S)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from typing import Literal
 
 from towline.coordinator.control.etcd.client import Position
@@ -16,6 +17,7 @@ from towline.protocol.identity import Identity
 POLL_EVERY_S = 0.1
 ANSWER_LIMIT_S = 1.5
 _STOPPED_FOR_S = 1.0
+_MOVED_SILENCE_S = 10.0
 
 
 class MemberStatus(Record):
@@ -43,6 +45,8 @@ class MemberStatus(Record):
 class GetStanding(Message):
     """-> MemberStatus"""
 
+    votes_at: str = ""  # the caller's `etcd_client`, while its member may vote
+
 
 class Consent(Message):
     """From a founder. -> bool: whether the replica is still in that wait. If so, it gives up its claim to a partner."""
@@ -58,10 +62,13 @@ class Admit(Message):
     """
 
     standing: Standing | None = None  # of the records on its disk
+    peer_url: str = ""  # its own. If it has moved, the leader's file may still have the old one
 
 
 class Promote(Message):
     """After Admit, on the same connection. -> None, once the caller's member has caught up and votes."""
+
+    votes_at: str = ""  # as in `GetStanding`
 
 
 class Peer:
@@ -72,6 +79,8 @@ class Peer:
         self._status: MemberStatus | None = None
         self._heard_at_s = now_s()
         self._refuses = False
+        self._voted_elsewhere_at_s = -math.inf
+        self.asking = GetStanding()
 
     @property
     def status(self) -> MemberStatus | None:
@@ -90,7 +99,12 @@ class Peer:
         A replica that is merely out of reach may soon be needed, so it gets longer than one that refuses connections.
         """
         limit_s = _STOPPED_FOR_S if self._refuses else self._network.deployment.timing.patience_s
-        return now_s() - self._heard_at_s > limit_s
+        return now_s() - self._heard_at_s > limit_s and now_s() - self._voted_elsewhere_at_s > _MOVED_SILENCE_S
+
+    def note_vote_at(self, address: str) -> None:
+        """A replica that has moved can only be heard, and not asked, until this one has the new file."""
+        if address and address != str(self._config.etcd_client):
+            self._voted_elsewhere_at_s = now_s()
 
     async def connect(self) -> Channel:
         async with asyncio.timeout(2 * ANSWER_LIMIT_S):
@@ -104,7 +118,7 @@ class Peer:
         """A fresh answer, if there is a connection."""
         if self._channel:
             with contextlib.suppress(OSError, Refusal):
-                return await self._channel.call(GetStanding(), MemberStatus, ANSWER_LIMIT_S)
+                return await self._channel.call(self.asking, MemberStatus, ANSWER_LIMIT_S)
         return None
 
     async def consents(self, wait_id: str) -> bool:

@@ -118,6 +118,7 @@ class EtcdStore:
 
     def _answer(self, channel: Channel, request: _Request) -> object:
         if isinstance(request, GetStanding):
+            self._note_vote(channel, request.votes_at)
             leads = self._claiming or bool(self._term and self._term.holds)
             hears_leader = any(peer.status and peer.status.leads for peer in self._member.peers)
             return replace(
@@ -131,13 +132,17 @@ class EtcdStore:
             return self._member.consent(request.wait_id)
         return self._change_members(channel, request)
 
+    def _note_vote(self, channel: Channel, address: str) -> None:
+        next(peer for peer in self._member.peers if str(peer.index) == channel.peer.name).note_vote_at(address)
+
     async def _change_members(self, channel: Channel, request: Admit | Promote) -> object:
         if not (admission := self._member.admission):
             raise Refusal("its member does not vote")
         try:
             if isinstance(request, Admit):
-                return await admission.admit(channel, request.standing)
+                return await admission.admit(channel, request.standing, request.peer_url)
             await admission.promote(channel)
+            self._note_vote(channel, request.votes_at)
             return None
         except EtcdError as error:
             raise Refusal(str(error)) from None
