@@ -60,3 +60,52 @@ def test_the_rest_of_the_chain_and_its_followers_get_each_change_once(old, new, 
         assert not list(new.cwd.glob("*.yours*"))
     finally:
         new("down")
+
+
+WITH_SIDE_JOBS = """#!/bin/sh
+#SBATCH -n 1
+[ $1 != 3 ] || {{ mkdir tmp; touch tmp/a part edited; until [ -e {hurry} ]; do sleep 0.2; done; rm -r tmp p* e*; }}
+[ $1 != 4 ] || {{ echo mean.* raw.*; exec sort table; }}
+echo $1 >raw.$1
+[ $1 = 3 ] || sbatch -Q -J side$1 --wrap "mv raw.$1 mean.$1; echo side$1 >>table"
+sbatch -Q -J leg$(($1 + 1)) leg $(($1 + 1))
+"""
+
+
+@pytest.mark.parametrize("commit", ["1d6c495b"])
+def test_later_jobs_get_the_side_jobs_and_lack_the_checkpoints_from_before_the_upgrade(old, new, hurry):
+    def states():
+        return {each["name"]: each["state"] for each in json.loads(old("status", "--json").stdout)}
+
+    def has_fetched_checkpoint():
+        old("checkpoint", "leg3")
+        old("fetch", "leg3", ".")
+        return (new.cwd / "edited").exists()
+
+    (new.cwd / "leg").write_text(WITH_SIDE_JOBS.format(hurry=hurry))
+    (new.cwd / "table").write_text("head\n")
+    try:
+        old("submit", "--name", "leg1", "leg", 1)
+        expected = {"side1": "completed", "side2": "completed", "leg3": "running"}
+        wait_until(lambda: expected.items() <= states().items(), 300)
+        wait_until(has_fetched_checkpoint, 300)
+        third = json.loads(old("status", "leg3", "--json").stdout)["id"]
+        old("hold", third)
+    finally:
+        old("down")
+    uninstall(old)
+    (new.cwd / "edited").write_text("mine")
+    (new.cwd / "look").write_text(f"#!/bin/sh\n#SBATCH -n 1 -J look -d afterok:{third}\necho par[t] tm[p] edite[d]")
+    try:
+        new("up")
+        new("remove", "side1")
+        hurry.touch()
+        new("release", third)
+        new("wait", third)
+        new("submit", "look")
+        for job in ("leg4", "look"):
+            new("wait", job)
+        assert new("logs", "leg4").stdout.split() == ["mean.1", "mean.2", "raw.3", "head", "side1", "side2"]
+        assert new("logs", "look").stdout.split() == ["par[t]", "tm[p]", "edited"]
+    finally:
+        new("down")

@@ -21,7 +21,11 @@ from towline.client.fetching.receipts import (
     received_throughout,
     write_receipts,
 )
-from towline.client.fetching.record import removed_since_fetch
+from towline.client.fetching.record import (
+    left_by_unmarked_checkpoints,
+    removed_since_fetch,
+    written_by_earlier_releases,
+)
 from towline.client.known_digests import KnownDigests
 from towline.client.members import Member
 from towline.client.names import find_jobs, jobs_of_groups, read_words
@@ -97,9 +101,18 @@ class Submission:
             await asyncio.to_thread(_refuse_keys, scans.values(), asked_for)
         for scan in map(scans.__getitem__, {_sent_by(each) for each in members if each.spec.queue and each.spec.needs}):
             tops, deployment = [scan.paths.directory, *scan.paths.written], deployment_of(session.network.home)
-            scan.from_checkpoints = await asyncio.to_thread(left_by_checkpoints, tops, deployment)
+            marked = await asyncio.to_thread(left_by_checkpoints, tops, deployment)
+            scan.from_checkpoints = dict(sorted((await self._left_by_unmarked_checkpoints(tops) | marked).items()))
             scan.removed_since_fetch = await asyncio.to_thread(removed_since_fetch, {*tops, *self._received})
         return scans, bool(known)
+
+    async def _left_by_unmarked_checkpoints(self, tops: list[bytes]) -> dict[bytes, int]:
+        records = await asyncio.to_thread(list, map(written_by_earlier_releases, tops))
+        names = {each.job.partition(" ")[0] for record in records for each in record.values()}
+        if not (ids := sorted(filter(str.isdecimal, names), key=int)[-_MOST_EARLIER_JOBS:]):
+            return {}
+        jobs = await self._session.leader.call(GetJobs(ids=ids, missing_ok=True), list[JobStatus])
+        return await asyncio.to_thread(left_by_unmarked_checkpoints, tops, [*jobs, *self._named])
 
     async def send(self, progress: Progress | None) -> list[JobId]:
         session, members, key = self._session, self._members, self._key
@@ -148,10 +161,10 @@ class Submission:
         try:
             return await self._session.leader.call(request, list[JobId])
         except Refusal:
-            if not any(scan.removed_since_fetch for scan in scans.values()):
+            if not any(scan.removed_since_fetch or scan.from_checkpoints for scan in scans.values()):
                 raise
-        for scan in scans.values():  # the key may be from an earlier release, whose inputs lack this
-            scan.removed_since_fetch = {}
+        for scan in scans.values():  # the key may be from an earlier release, whose inputs lack these
+            scan.removed_since_fetch, scan.from_checkpoints = {}, {}
         return await self._repeat(scans, progress)
 
     async def _survey_datasets(self, progress: Progress | None) -> list[Dataset]:

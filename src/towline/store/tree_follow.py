@@ -259,7 +259,8 @@ class Merge:
     def _rivals(self, path: bytes, theirs: History, tries: set[int]) -> list[Write]:
         """This side's writes that the other has not built on."""
         mine, here = self._own.history.get(path), self._own.at(path)
-        if not mine or (isinstance(here, File) and look_of(here) == look_of(theirs.base)):
+        built_on = theirs.base, self._other.began_with.get(path)
+        if not mine or (isinstance(here, File) and look_of(here) in map(look_of, built_on)):
             return []
         if here is None and mine.base is None and theirs.base is None and theirs.first not in self._own.had:
             return []  # a scratch file of that name has come and gone

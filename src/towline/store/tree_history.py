@@ -74,6 +74,7 @@ class Tracked:
         self.removed_since_fetch = inputs.removed_since_fetch
         self.latest_ns = inputs.latest_ns
         self.is_result = False  # of a job, which has therefore read those templates
+        self.began_with: dict[bytes, Named] = {}  # of an earlier release's leg, whose files have no known writers
         self.copied_bytes: dict[bytes, int] = {}  # up to where a merge has taken the user's file for a copy of a job's
 
     def at(self, path: bytes) -> Named | None:
@@ -140,6 +141,7 @@ class Tracked:
 
     def _credit_chain(self, run: Run, first: Tree) -> None:
         start, given = Tracked(first, 0, ()), set(first.given)
+        self.began_with = dict(self.files.entries)
         before = {path: entry for at, (path, entry) in enumerate(start.files.entries.items()) if at not in given}
         before |= {os.path.join(start.files.directory, entry.path): entry for entry in first.displaced}
         for path in filter(self.files.travels, before | self.files.entries):

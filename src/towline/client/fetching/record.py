@@ -8,6 +8,7 @@ import contextlib
 import enum
 import fcntl
 import functools
+import math
 import os
 import random
 import stat
@@ -312,14 +313,45 @@ def written_by_runs(directory: bytes) -> dict[bytes, Written]:
     return {}
 
 
+def written_by_earlier_releases(directory: bytes) -> dict[bytes, Written]:
+    """They left no marks in the receipts, and their records name no deployment."""
+    written = written_by_runs(directory) | load_record(directory).written
+    return {real: each for real, each in written.items() if not each.deployment}
+
+
 def removed_since_fetch(directories: Iterable[bytes]) -> dict[bytes, tuple[int, int]]:
-    """As in `Tree`. Earlier releases left no marks in the receipts, and their records name no deployment."""
+    """As in `Tree`."""
     removed = {}
     for directory in sorted(directories):
-        for real, each in (written_by_runs(directory) | load_record(directory).written).items():
-            if not each.deployment and not os.path.lexists(real):
+        for real, each in written_by_earlier_releases(directory).items():
+            if not os.path.lexists(real):
                 removed[real] = each.entry.mtime_ns, each.entry.size_bytes if isinstance(each.entry, File) else -1
     return dict(sorted(removed.items()))
+
+
+def left_by_unmarked_checkpoints(directories: Iterable[bytes], jobs: Iterable[JobStatus]) -> dict[bytes, int]:
+    """As in `Tree.from_checkpoints`, for the fetches of those jobs by earlier releases."""
+    left, by_identity = {}, {identity_of(job): job for job in jobs}
+    for directory in directories:
+        early: dict[str, int] = {}
+        for real, each in written_by_earlier_releases(directory).items():
+            if job := by_identity.get(each.job):
+                with contextlib.suppress(OSError):
+                    status = os.lstat(real)
+                    was_early = (each.ctime_ns or status.st_ctime_ns) / 1e9 < (job.ended_at or math.inf)
+                    if each.is_interim or (was_early and os.path.realpath(os.fsencode(job.input_path)) == directory):
+                        early[each.job] = int(job.id)
+                        if not each.is_merged and is_as(each.entry, each.mtime_ns, status, real):
+                            left[real] = int(job.id)
+        if early:
+            record = load_record(directory)
+            made = ((real, mode.job) for real, mode in record.modes.items() if real in record.directories)
+            left |= {real: early[job] for real, job in made if job in early and _is_directory(real)}
+    return left
+
+
+def _is_directory(real: bytes) -> bool:
+    return os.path.isdir(real) and not os.path.islink(real)
 
 
 def prune_records() -> None:

@@ -5,10 +5,12 @@
 - A job that another has submitted also gets those of its side jobs that have ended. These are the jobs that its
   submitter or an earlier leg has submitted, and that have submitted none, other than the members of its own array.
   Each leg passes the side jobs that have yet to end on to the next, in `QueueJob.beside`, so no chain is ever walked.
+  Only legs that an earlier release has started are, since they have passed on none.
 - A side job's newest rerun takes its place. So each leg also passes on those that have failed.
 """
 
 import os
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import PurePath
 
@@ -112,18 +114,31 @@ def _side_jobs(context: Context, job: Job, submitter: JobId, followed: set[JobId
     queue = tables.specs[submitter].queue
     had = dict.fromkeys(map(str, numbers_in(queue.failed_beside if queue else ())))
     names = [*had, *map(str, numbers_in(queue.beside or ()))] if queue else []
-    for index in range(caller.calls_taken):
-        call = submission_name(caller.user, key_of_call(caller.id, index))
-        if call != job.origin and (submission := tables.submissions.get(call)):
-            names += submission.jobs
-    removed = (each.job for each in tables.removed_side_jobs.values() if each.job.origin != job.origin)
-    names += (each.id for each in removed if submitter_of(context, each.id) == submitter)
+    line = [(caller, job), *earlier_releases_legs(context, caller)]
+    callers, origins = {leg.id: leg for leg, _ in line}, {made.origin for _, made in line}
+    for leg in callers.values():
+        for index in range(leg.calls_taken):
+            call = submission_name(leg.user, key_of_call(leg.id, index))
+            if call not in origins and (submission := tables.submissions.get(call)):
+                names += submission.jobs
+    removed = (each.job for each in tables.removed_side_jobs.values() if each.job.origin not in origins)
+    names += (each.id for each in removed if submitter_of(context, each.id) in callers)
     others = newest_tries(context, [name for name in names if name not in followed])
     return [
         (other, other.id in had)
         for other in others
         if followed.isdisjoint([other.id, *other.rerun_of]) and not (other.calls_taken or other.counted_calls)
     ]
+
+
+def earlier_releases_legs(context: Context, job: Job) -> Iterator[tuple[Job, Job]]:
+    """The legs before the job whose side jobs nobody has passed on to it, each with the next leg that it submitted."""
+    jobs, specs = context.tables.jobs, context.tables.specs
+    while (queue := (spec := specs[job.id]).queue) and queue.beside is None and (leg := jobs.get(queue.submitter)):
+        sources = [*job.rerun_of, *(each.parent for each in spec.branchings if job.branch_point)]
+        tries = filter(None, map(jobs.get, sources))
+        yield from ((leg, made) for made in (job, *tries))
+        job = leg
 
 
 def newest_tries(context: Context, names: list[JobId]) -> list[Job]:

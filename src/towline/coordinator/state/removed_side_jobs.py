@@ -13,7 +13,7 @@ from collections.abc import Iterator, Sequence
 from msgspec.structs import replace
 
 from towline.coordinator.state.context import Context
-from towline.coordinator.state.followed import has_settled, newest_tries, submitter_of
+from towline.coordinator.state.followed import earlier_releases_legs, has_settled, newest_tries, submitter_of
 from towline.coordinator.state.records import Job, RemovedSideJob
 from towline.protocol.base import JobId, Refusal
 
@@ -70,6 +70,13 @@ def _takers(context: Context, sides: Sequence[Job], leaving: set[JobId]) -> Iter
             continue
         job, lacks_inputs = tables.jobs[name], spec.waits and not spec.keeps_inputs
         is_certain = bool(job.counted_calls) or (lacks_inputs and not job.outcome)
+        holder = tables.jobs.get(queue.submitter) if lacks_inputs else job
+        for leg, made in earlier_releases_legs(context, holder) if holder else ():
+            if (step := (made.id, is_certain)) in seen:
+                break
+            seen.add(step)
+            others = (side for side in by_caller.get(leg.id, ()) if side.origin != made.origin)
+            yield from ((side, name, is_certain) for side in others)
         if lacks_inputs:
             if (call := (queue.submitter, job.origin, is_certain)) not in seen:
                 seen.add(call)
