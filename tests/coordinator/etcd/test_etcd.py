@@ -163,10 +163,12 @@ async def test_a_replica_that_has_moved_joins_and_stays_while_the_others_have_th
     shutil.copytree(cluster.home.path, moved, ignore=shutil.ignore_patterns(*(cluster.disk(n).name for n in range(3))))
     text = cluster.home.file.read_text()
     host, _ = split_address(old.etcd_peer)
-    with socket.create_server(split_address(old.etcd_peer)), socket.create_server(split_address(old.etcd_client)):
-        with socket.create_server((host, 0)) as one, socket.create_server((host, 0)) as other:
-            for address, free in (old.etcd_peer, one), (old.etcd_client, other):
-                text = text.replace(f'"{address}"', f'"{host}:{free.getsockname()[1]}"')
+    with contextlib.ExitStack() as stack:
+        for address in old.etcd_peer, old.etcd_client:
+            stack.enter_context(socket.create_server(split_address(address)))
+        for address in old.etcd_peer, old.etcd_client:
+            port = stack.enter_context(socket.create_server((host, 0))).getsockname()[1]
+            text = text.replace(f'"{address}"', f'"{host}:{port}"')
     (moved / cluster.home.file.name).write_text(text)
     with socket.create_server(split_address(old.etcd_peer)):  # the new host cannot listen at the old one's address
         await cluster.start(2, home=moved)
