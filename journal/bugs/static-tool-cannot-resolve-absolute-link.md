@@ -29,6 +29,6 @@ A model that tried this fix at a site found what it had left, and one thing that
 
 A wrong guess: that the tracer stays with a dynamically linked child until the shim has started. It lets go as `execve` returns, and now stays only if that child's loader needs it.
 
-The path that is put back has its links resolved, all but the last, so it names the same file and may differ in its words from what the script wrote. An argument in `$TMPDIR` begins with `/dev/fd/800/scratch`, which is the same place on every node. A script that such a tool starts by an absolute path has a `$0` below `/dev/fd/800`.
+The path that is put back has its links resolved, all but the last, so it names the same file and may differ in its words from what the script wrote. An argument in `$TMPDIR` begins with `/dev/fd/800/scratch`, which is the same place on every node. A script that such a tool starts by an absolute path has a `$0` below `/dev/fd/800`. A dynamically linked Go tool keeps the replaced words: [go-tool-prints-replaced-argument](go-tool-prints-replaced-argument.md).
 
 Tests: `test_a_static_tool_is_shown_the_submitters_paths_and_can_use_them` in `tests/end_to_end/test_left_behind.py`, and `test_a_static_program_can_pass_on_the_paths_that_it_is_shown` in `tests/files/test_unobserved.py`.

@@ -49,6 +49,15 @@ func main() {
     fmt.Print(texts[0])
 }
 """
+# `os/user` makes it dynamically linked.
+STARTS_A_COMMAND = """package main
+import ("fmt"; "os"; "os/exec"; _ "os/user")
+func main() {
+    said, _ := exec.Command("echo", "started").Output()
+    own, _ := os.Executable()
+    fmt.Print(string(said), own)
+}
+"""
 ICONV = r"""
 #include <iconv.h>
 #include <stdio.h>
@@ -153,6 +162,12 @@ def test_a_static_tool_is_shown_the_submitters_paths_and_can_use_them(run, top):
     env = os.environ | {"TMPDIR": str(top / "home"), "PWD": str(top / "in")}
     wanted = subprocess.check_output(["sh", "go"], cwd=top / "in", env=env, text=True)
     assert run("--bring", top / "data", "--", "sh", "go") == wanted
+
+
+def test_a_dynamically_linked_go_program_bears_a_signal_and_knows_its_own_path(run, top):
+    write(top, {"tool.go": STARTS_A_COMMAND})
+    subprocess.run(["go", "build", "-o", "in/tool", "tool.go"], cwd=top, check=True)
+    assert run("--", "sh", "-c", "./tool; echo") == f"started\n{top}/in/tool\n"
 
 
 def test_a_path_that_a_static_program_is_given_and_never_uses_fails_nothing(run, top, monkeypatch):

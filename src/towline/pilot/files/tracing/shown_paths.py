@@ -13,7 +13,9 @@ from collections.abc import Callable, Sequence
 
 from towline.pilot.files.replica.mounts import COPY, Mounts
 from towline.pilot.files.tracing.filters import NEED_NAMES, PATH_CALLS, Call
+from towline.pilot.files.tracing.glibc_calls import Part, examine
 from towline.pilot.files.tracing.raw_paths import path_given, resolve, text_at
+from towline.pilot.files.tracing.unobserved import interpreter_of
 from towline.pilot.process import procfs
 from towline.store.paged.names import SHOWN_ROOT
 
@@ -39,7 +41,12 @@ _UNIX, _SOCKET_PATH_BYTES = struct.pack("H", socket.AF_UNIX), 108
 
 
 def restore_words(thread: int) -> None:
-    """A program that has just started was given real paths, in case that it could not be traced."""
+    """A program that has just started was given real paths, in case that it could not be traced.
+
+    One that is linked dynamically keeps them: a checkpoint can hold it, and nothing follows it after a restore.
+    """
+    if interpreter_of(program := b"/proc/%d/exe" % thread) or _is_loader(program):
+        return
     with contextlib.suppress(OSError), open(f"/proc/{thread}/mem", "r+b", buffering=0) as memory:
         status = procfs.stat(thread)
         start = status.field(_WORDS_FROM)
@@ -58,7 +65,8 @@ def show_returned(
         return result
     with contextlib.suppress(OSError), open(f"/proc/{thread}/mem", "r+b", buffering=0) as memory:
         link = b"/proc/self/cwd" if number == GETCWD else path_given(thread, PATH_CALLS[number], arguments)
-        if (shown := show(real := os.readlink(resolve(thread, link, False)))) == real:
+        real = os.readlink(link := resolve(thread, link, False))
+        if (shown := _program_behind_loader(link, real) or show(real)) == real:
             return result
         if number == GETCWD and len(shown) >= room_bytes:
             return -errno.ERANGE
@@ -67,6 +75,18 @@ def show_returned(
         os.pwrite(memory.fileno(), shown.ljust(result, b"\0"), address)
         return len(shown)
     return result
+
+
+def _program_behind_loader(link: bytes, real: bytes) -> bytes | None:
+    """The kernel takes a brought loader for the executable. See `set_up_identity` in native/image/identity.c."""
+    if not (process := re.fullmatch(rb"/proc/(\d+)/exe", link)) or not _is_loader(real):
+        return None
+    found = re.search(rb"(?:^|\0)TOWLINE_PROGRAM=([^\0]*)", procfs.read(int(process[1]), "environ"))
+    return found[1] if found else None
+
+
+def _is_loader(path: bytes) -> bool:
+    return examine(os.path.realpath(path))[0] is Part.LOADER
 
 
 def places_on_disk(thread: int, indexes: Sequence[int], arguments: Sequence[int], mounts: Mounts) -> dict[int, bytes]:

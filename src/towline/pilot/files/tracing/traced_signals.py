@@ -15,6 +15,7 @@ from towline.pilot.process import layout, procfs
 
 _OF_THE_QUEUE = [number for number in layout.SHIELDED if number != layout.PARK_SIGNAL]
 _CODE_AT, _STATUS_AT = 8, 24  # in a siginfo_t
+_SS_DISABLE = 2
 _SENT_BY_A_PROCESS = (0, -1)  # SI_USER and SI_QUEUE
 
 
@@ -65,3 +66,9 @@ def to_deliver(thread: int, info: SignalInfo, family: Container[int]) -> int:
             return number  # a Go program that is linked dynamically sets its handlers through the library
     info.number, info.errno = real, layout.SENDER_IS_FIXED
     return real
+
+
+def report_no_stack(thread: int, address: int) -> None:
+    """Changes the answer of `sigaltstack`."""
+    with contextlib.suppress(OSError), open(f"/proc/{thread}/mem", "wb", buffering=0) as memory:
+        os.pwrite(memory.fileno(), struct.pack("PiN", 0, _SS_DISABLE, 0), address)

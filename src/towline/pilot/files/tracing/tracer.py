@@ -48,7 +48,7 @@ _MARK_CALLS = 1  # tell stops at calls from signals
 _OPTIONS = _MARK_CALLS | 0x1E  # follow fork, vfork and clone; stop after exec
 _AT_CALL, _AFTER_EXEC, _GROUP_STOP = signal.SIGTRAP | 0x80, 4, 128
 _OWN_TRACEES = 0x40000000 | 0x20000000  # __WALL and __WNOTHREAD
-_MMAP, _GETPID, _SYSCALL_BYTES = 9, 39, 2
+_MMAP, _GETPID, _SIGALTSTACK, _SYSCALL_BYTES = 9, 39, 131, 2
 _SIGACTION, _KILL, _FCNTL, _PIDFD_SEND_SIGNAL, _OPENS = 13, 62, 72, 424, (2, 257)
 _SIGNAL_AT = {_KILL: 1, 200: 1, 234: 2}  # by call: also tkill and tgkill
 _STARTS = (56, 57, 58, EXECVE, 435)  # clone, fork, vfork and clone3
@@ -192,6 +192,7 @@ class _Family:
         self._members: set[int] = set()  # every thread that it has had
         self._to_unignore: dict[int, list[int]] = {}  # signals, by thread
         self._leaving: set[int] = set()  # threads that are loading the shim, and have no shield yet
+        self._with_parking_stack: set[int] = set()  # threads whose alternate signal stack is the shim's
         self._pages: dict[int, int] = {}  # by thread
         self._after_call: dict[int, Callable[[_Registers], None]] = {}  # puts back what was changed for it
 
@@ -218,6 +219,7 @@ class _Family:
         self._after_call.pop(thread, None)
         self._to_unignore.pop(thread, None)
         self._leaving.discard(thread)
+        self._with_parking_stack.discard(thread)
 
     def _on_stop(self, thread: int, number: int, event: int) -> tuple[int, int]:
         """Returns how the thread goes on, and the signal that it gets."""
@@ -268,6 +270,8 @@ class _Family:
             self._after_call[thread] = _aim(thread, registers, self._members)
         elif registers.number in PATH_CALLS:
             self._before_call(thread, registers)
+        elif registers.number == _SIGALTSTACK:
+            self._hide_parking_stack(thread, registers)
         elif registers.number == shown_paths.GETCWD:
             self._after_call[thread] = lambda after: self._show_path(thread, after, shown_paths.GETCWD)
         elif registers.number in shown_paths.TAKE_ADDRESSES:
@@ -294,6 +298,16 @@ class _Family:
             return self._map_page(thread, registers, before)
         _set_arguments(registers, (self._to_unignore[thread].pop(), self._pages[thread], 0, 8, 0, 0))
         registers.number, self._after_call[thread] = _SIGACTION, lambda after: _repeat_call(after, before)
+
+    def _hide_parking_stack(self, thread: int, registers: _Registers) -> None:
+        """A dynamically linked Go program would adopt it for its handlers, which the shim moves off it."""
+        wanted, old = registers.rdi, registers.rsi
+        with contextlib.suppress(OSError):  # it has been killed
+            is_shims = part_at(thread, registers.rip) is Part.SHIM
+            if old and not is_shims and thread in self._with_parking_stack:
+                self._after_call[thread] = lambda _: traced_signals.report_no_stack(thread, old)
+            if wanted:
+                (self._with_parking_stack.add if is_shims else self._with_parking_stack.discard)(thread)
 
     def _before_call(self, thread: int, registers: _Registers) -> None:
         before, arguments = _Registers.from_buffer_copy(registers), _arguments_in(registers)
