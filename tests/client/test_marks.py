@@ -14,7 +14,7 @@ from towline.client.needs import Needs
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import JobSpec, JobStatus, Program, Stored
 from towline.protocol.queue_job import QueueJob, Received
-from towline.store.tree import read_tree
+from towline.store.tree import History, Write, read_tree
 from towline.store.tree_follow import Merge
 from towline.store.tree_history import Run, Tracked
 from towline.store.tree_in import TreeUploader
@@ -191,12 +191,7 @@ async def test_a_follower_lacks_what_only_a_fetched_checkpoint_had(top, fetches_
     job.versions.append(output)
     if fetches_output:
         await fetch(job)
-    tree = await read_tree(job.store, await TreeUploader(job.store).put_directory(job.directory))
-    tree.from_checkpoints = left_by_checkpoints([bytes(job.directory)], "")
-    own, run = Tracked(tree, 2**62, [received(job)]), Run(1, 1, 2**61)
-    assert not list(Merge(own, Tracked.after(run, job.inputs, output), run).run())
-    sizes = {each.path: getattr(each, "size_bytes", None) for each in own.to_inputs().inside}
-    assert sizes == {b"edited": 5, b"own": 5, b"namelist": 3, b"whole": 2}
+    assert await followers_sizes(job, received(job)) == {b"edited": 5, b"own": 5, b"namelist": 3, b"whole": 2}
 
 
 async def test_an_older_cache_takes_no_mark_away(top):
@@ -274,3 +269,41 @@ async def test_a_directory_has_not_had_the_run_that_follows_a_restore(job, ended
     if ended_at:
         await fetch(job, status=status, mirrors=True)
         assert mark(job, received(job, ended_at=ended_at)) == "whole"
+
+
+async def followers_sizes(job, had):
+    """Of the files that a job gets which follows this one, and is submitted now."""
+    tree = await read_tree(job.store, await TreeUploader(job.store).put_directory(job.directory))
+    tree.from_checkpoints = left_by_checkpoints([bytes(job.directory)], "", {had.directory: had})
+    own, run = Tracked(tree, 2**62, [had]), Run(1, 1, 2**61)
+    for one, other in Merge(own, Tracked.after(run, job.inputs, job.versions[-1]), run).run():
+        assert one.extents != other.extents  # the loop answers that they differ
+    return {each.path: getattr(each, "size_bytes", None) for each in own.to_inputs().inside}
+
+
+@pytest.mark.parametrize("fetches_again", [False, True])
+@pytest.mark.parametrize("mirrors", [False, True])
+async def test_a_follower_lacks_what_only_a_lost_run_had(top, mirrors, fetches_again):
+    lost = "mkdir tmp; echo 1 | tee crashed tmp/a edited; ln -s crashed link; echo 1 >result; mv namelist kept"
+    again = "rm -r tmp crashed edited link; mv kept namelist; echo 22 >result"
+    job = await played(top, "echo dt > namelist", f"{lost}; echo trial >namelist", again)
+    output = job.versions.pop()
+    await fetch(job, status=status_of(job, ended_at=2.0), mirrors=mirrors, replays=mirrors)
+    shell(job.directory, "echo mine | tee edited own")
+    job.versions.append(output)
+    if fetches_again:
+        await fetch(job, status=status_of(job, ended_at=3.0), mirrors=mirrors, replays=mirrors)
+    sizes = await followers_sizes(job, received(job, ended_at=3.0))
+    assert sizes == {b"edited": 5, b"own": 5, b"namelist": 3, b"result": 3}
+
+
+@pytest.mark.parametrize("by_lost_run", [False, True])
+async def test_a_follower_gets_an_earlier_legs_version_of_a_file_whose_change_was_undone(top, by_lost_run):
+    job = await played(top, "echo dt > state", "mv state kept; echo trial > state", "mv kept state")
+    output = job.versions.pop()
+    await fetch(job, status=status_of(job, ended_at=2.0) if by_lost_run else status_of(job, "running"))
+    job.versions.append(output)
+    job.inputs.had, job.inputs.history = [7], {bytes(job.directory / "state"): History(None, [Write(7, 1)], 7, 0)}
+    had = received(job, ended_at=3.0)
+    had.whole = [(7, 7)]
+    assert await followers_sizes(job, had) == {b"state": 3}

@@ -101,7 +101,7 @@ class Submission:
             await asyncio.to_thread(_refuse_keys, scans.values(), asked_for)
         for scan in map(scans.__getitem__, {_sent_by(each) for each in members if each.spec.queue and each.spec.needs}):
             tops, deployment = [scan.paths.directory, *scan.paths.written], deployment_of(session.network.home)
-            marked = await asyncio.to_thread(left_by_checkpoints, tops, deployment)
+            marked = await asyncio.to_thread(left_by_checkpoints, tops, deployment, self._received)
             scan.from_checkpoints = dict(sorted((await self._left_by_unmarked_checkpoints(tops) | marked).items()))
             scan.removed_since_fetch = await asyncio.to_thread(removed_since_fetch, {*tops, *self._received})
         return scans, bool(known)

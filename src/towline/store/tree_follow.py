@@ -472,10 +472,13 @@ class Merge:
                     self._put(name, new, self._own.history[written])
 
     def _undo_checkpoints(self) -> None:
-        """A change that a job has taken back is in no history, but the user may have fetched it with a checkpoint."""
+        """A change that a job has taken back is in no history, but the user may have fetched it with a checkpoint.
+
+        So it is with the changes of a run that a restore has undone.
+        """
         own, other = self._own, self._other
         for path, job in sorted(own.from_checkpoints.items() if not own.is_result else (), reverse=True):
-            is_decided = any(path in each for side in (own, other) for each in (side.history, side.filled))
+            is_decided = path in own.history or path in own.filled or path in other.filled
             if job not in other.had or is_decided or not other.files.travels(path):
                 continue
             if path in own.files.entries and not own.files.names_in(path):

@@ -18,20 +18,29 @@ import os
 import secrets
 import stat
 from collections import defaultdict
-from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Container, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
 from blake3 import blake3
 
-from towline.client.fetching.record import changing_files_in, is_as, read_state, remove_state, state_file, write_state
+from towline.client.fetching.record import (
+    changing_files_in,
+    is_as,
+    load_record,
+    read_state,
+    remove_state,
+    state_file,
+    write_state,
+    written_by_runs,
+)
 from towline.host.disk import replace_file
 from towline.host.home import Home
 from towline.protocol.base import JobId
 from towline.protocol.jobs import JobStatus
 from towline.protocol.queue_job import Received
 from towline.store.api import StoreError
-from towline.store.tree import Directory, File, Symlink, parents_of
+from towline.store.tree import Directory, File, Symlink, is_within, parents_of
 from towline.store.tree_scan import STAMP_NAME
 
 RECEIPTS_VERSION = 1
@@ -39,6 +48,8 @@ _SUFFIX = ".receipts"
 _MOST_KEPT = 20_000  # for one directory
 _STAMP_ATTRIBUTE = "user.towline.fetched"
 _BEYOND_ALL_IDS = 2**62
+
+_Left = dict[bytes, tuple[int, Directory | File | Symlink]]  # by path: a job, and what its fetch has left there
 
 
 class Had(enum.IntEnum):
@@ -67,7 +78,7 @@ class _Marks(msgspec.Struct):
     since: int = _BEYOND_ALL_IDS  # the first id from which every fetch has left its mark
     jobs: dict[int, _Mark] = {}
     carried: dict[bytes, set[int]] = {}  # by file: the jobs whose lines came with a later job's version
-    from_checkpoints: dict[bytes, tuple[int, Directory | File | Symlink]] = {}  # by path: the job, and what it left
+    from_checkpoints: _Left = {}  # also from lost runs of those that `ran_again`
     ran_again: set[int] = set()  # after a restore, though they had come back before it
     with_lost_lines: set[bytes] = set()  # the files to which those, or jobs after them, may have added in the lost run
 
@@ -213,11 +224,31 @@ def received_throughout(before: Received, after: Received) -> Received:
     return msgspec.structs.replace(before, unknown=unknown, only_as_tries=after.only_as_tries)
 
 
-def left_by_checkpoints(directories: Iterable[bytes], deployment: str) -> dict[bytes, int]:
-    """As in `Tree.from_checkpoints`."""
+def _bare(entry: Directory | File | Symlink) -> Directory | File | Symlink:
+    entry = msgspec.structs.replace(entry, path=b"")
+    return msgspec.structs.replace(entry, extents=[]) if isinstance(entry, File) else entry
+
+
+def _left_by_lost_runs(directory: bytes, deployment: str, jobs: Collection[int]) -> _Left:
+    """To the run that counts, the output of one that a restore has undone is like a checkpoint."""
+    left, ids = _Left(), {str(job): job for job in jobs}
+    for real, each in (written_by_runs(directory) | load_record(directory).written).items() if jobs else ():
+        if (job := ids.get(each.job.partition(" ")[0])) and each.deployment == deployment and not each.is_merged:
+            left[real] = job, _bare(each.entry)
+            folders = (above for above in parents_of(real) if above != directory and is_within(above, directory))
+            left.update((folder, (job, Directory(b""))) for folder in folders)
+    return left
+
+
+def left_by_checkpoints(
+    directories: Iterable[bytes], deployment: str, received: Mapping[bytes, Received]
+) -> dict[bytes, int]:
+    """As in `Tree.from_checkpoints`. `received` is by directory."""
     left = {}
     for directory in directories:
-        for real, (job, entry) in _marks_in(directory, deployment, ()).from_checkpoints.items():
+        lost_runs = ids_in(received[directory].lost_runs if directory in received else ())
+        marked = _marks_in(directory, deployment, ()).from_checkpoints
+        for real, (job, entry) in (marked | _left_by_lost_runs(directory, deployment, lost_runs)).items():
             with contextlib.suppress(OSError):
                 status = os.lstat(real)
                 if isinstance(entry, Directory):
@@ -271,6 +302,7 @@ class Arrival:
                 marks.with_lost_lines.update(real for real, ids in marks.carried.items() if not later.isdisjoint(ids))
                 marks.with_lost_lines.update(*(receipts.jobs.get(f"{self._deployment}{id}", ()) for id in later))
                 marks.ran_again.update(again)
+                marks.from_checkpoints |= _left_by_lost_runs(self._directory, self._deployment, again)
                 for id in again:
                     marks.jobs[id].ended_by_at = ends_at[id]
             return set() if marks.ran_again.isdisjoint(ends_at) else set(marks.with_lost_lines)
@@ -307,8 +339,7 @@ class Arrival:
         """Call it before these are written. The job may yet remove them, and its output would not show that."""
         with self._changing() as (_, marks):
             for real, entry in entries.items():
-                bare = msgspec.structs.replace(entry, extents=[]) if isinstance(entry, File) else entry
-                marks.from_checkpoints[real] = int(self._job.id), msgspec.structs.replace(bare, path=b"")
+                marks.from_checkpoints[real] = int(self._job.id), _bare(entry)
 
     def undo(self, writers: Iterable[int]) -> None:
         """Call it before the job's files go over later ones, which the fetches of the `writers` have brought.
