@@ -16,7 +16,7 @@ Avoid: Start each leg with `srun`.
 Made by: no fix
 Found by: the model that fixed this for like commands
 
-**Fixed for a word that the program does not know.** A word can choose a tool only if the program spells it out. So if the program is one of the job's files and holds the success text, a later run is a leg when its only new words are plain names that this file lacks (`pilot/lead/case_names.py`). `test_legs_may_differ_in_a_word_that_names_none_of_the_programs_tools` in `tests/pilot/test_success_after_mpi_init.py` shows that. The cost is that a sound job fails, and names the command, if such a program finds a tool's name only in a module or a file of settings.
+**Fixed for a word that the program does not know.** A word can choose a tool only if the program spells it out. So if the program is one of the job's files and holds the success text, a later run is a leg when its only new words are plain names that this file lacks (`pilot/lead/case_names.py`). `test_legs_may_differ_in_a_word_that_names_none_of_the_programs_tools` in `tests/pilot/test_success_after_mpi_init.py` shows that. The cost is that a sound job fails, and names the command, if such a program finds a tool's name only in a library or a file of settings. Scripts that load other code [had to be left out](subcommand-is-taken-for-a-leg.md).
 
 | Rejected, by reasoning | Why |
 |---|---|

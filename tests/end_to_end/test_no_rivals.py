@@ -85,3 +85,16 @@ def test_fortran_appends_to_an_old_table_and_a_new_one(jobs, how, is_module, row
     assert jobs.outcome(first) == ("COMPLETED", "")
     assert jobs.outcome(jobs.let_end(second))[0] == ("COMPLETED" if rows else "FAILED")
     assert not rows or jobs.sh("cat obs new").split() == rows.split()
+
+
+@pytest.mark.parametrize(
+    ("start", "end", "rows"), [("open(9, file='obs'); write(9, *) 0; close(9)", "", None), ("", "endfile(9)", 2)]
+)
+def test_fortran_appends_only_from_that_open_on_and_may_end_with_endfile(jobs, start, end, rows):
+    name = "obs" if rows else "new"
+    source = f"{start}\nopen(9, file='obs', position='append'); write(9, *) 7; {end}\nend\n".replace("obs", name)
+    (jobs.towline.cwd / "add.f90").write_text(source)
+    jobs.sh("gfortran add.f90 -o add")
+    first, second = jobs.submit("./add"), jobs.submit(f"{GATE}; ./add")
+    assert jobs.outcome(first) == jobs.outcome(jobs.let_end(second)) == ("COMPLETED", "")
+    assert jobs.sh(f"cat {name}").split().count("7") == (rows or 1)

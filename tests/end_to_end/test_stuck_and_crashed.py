@@ -123,6 +123,7 @@ async def _snapshot(client, job):
         "srun ./troubled sleep 12",
         "sleep 12 | srun sh -c 'cat; ./troubled nothing'",
         "timeout 12 srun ./troubled thread; true",
+        "srun --time=0:12 ./troubled lock; true",
         "bash -c 'coproc cat; timeout 12 cat <&${COPROC[0]}; kill $!'",
     ],
 )

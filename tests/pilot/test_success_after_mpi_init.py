@@ -344,3 +344,13 @@ async def test_an_old_log_counts_as_read_when_it_has_gone(rig, inputs, tmp_path,
     await run.stop()
     (tmp_path / "go").touch()
     assert "had read last," in (await rig.launch(spec, nodes, checkpoint).report(Exited)).failure
+
+
+async def test_a_tool_may_be_named_in_a_module_or_only_in_compiled_code(rig, serial):
+    (serial / "tools").write_text("plot() { :; }\n")
+    (serial / "main").write_text('#!/bin/sh\n. ./tools\n[ $1 = run ] && echo NORMAL END || "$1"\n')
+    (serial / "main").chmod(0o755)
+    source = CASES.replace('!strcmp(argv[1], "energy")', "*(int *)argv[1] == 0x746f6c70")
+    subprocess.run(["cc", "-xc", "-", "-o", serial / "cases"], input=source, text=True, check=True)
+    tools = ["./main run; ./main plot", "./cases run; ./cases plot"]
+    assert await failures_of(rig, serial, PRINTED, tools, batch=True) == dict.fromkeys(tools)

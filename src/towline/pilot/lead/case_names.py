@@ -1,7 +1,8 @@
 """Tells `./model spinup; ./model main`, which are legs, from `gmx mdrun; gmx energy`, of which the second is a tool.
 
 A word can choose a tool only if the program knows it. A program's file that spells the success text out is taken to
-spell its tools' names out too, so a word that it lacks is the name of a case.
+spell its tools' names out too, so a word that it lacks is the name of a case. That does not hold for a script which
+loads other code.
 """
 
 import mmap
@@ -11,6 +12,7 @@ from pathlib import Path
 from towline.host.elf import ELF_MAGIC, segments_of
 
 _NAME = re.compile(r"[A-Za-z][\w/-]*")
+_LOADS_CODE = re.compile(rb"(?m)(^|[;&])\s*(import|from|use|using|require|include|library|source|\.)[ \t(]")
 
 
 def new_names(earlier: str, later: str, program: Path) -> set[str]:
@@ -20,14 +22,20 @@ def new_names(earlier: str, later: str, program: Path) -> set[str]:
 
 
 def are_case_names(names: set[str], program: Path, text: str) -> bool:
-    """In a binary only the constants count, since every one has a symbol `main`."""
+    """In a binary the symbols do not count, since every one has a `main`. Its code may hold a word in pieces."""
     spellings = (name.replace("0", r"[\d.]*").replace("-", "_").replace("_", "[-_]?") for name in names)
     known = re.compile("|".join(spellings).encode(), re.IGNORECASE)
     try:
         with program.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as data:
             parts = [(0, len(data))]
             if data[:4] == ELF_MAGIC:
-                parts = [(each.offset, each.offset + each.size_bytes) for each in segments_of(data)]
+                segments = segments_of(data)
+                parts = [(each.offset, each.offset + each.size_bytes) for each in segments]
+                code = [part for part, each in zip(parts, segments, strict=True) if each.is_code]
+                if any(data.find(name[:4].encode(), *part) >= 0 for name in names if len(name) >= 4 for part in code):
+                    return False
+            elif _LOADS_CODE.search(data):
+                return False
             parts = [part for part in parts if data.find(text.encode(), *part) >= 0]
             return bool(parts) and not any(known.search(data, *part) for part in parts)
     except (OSError, ValueError):

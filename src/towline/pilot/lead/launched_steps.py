@@ -129,6 +129,10 @@ class LaunchedSteps:
     def is_idle(self) -> bool:
         return not self._placed
 
+    def has_time_limit(self) -> bool:
+        """Whether any step that holds slots has one of its own."""
+        return any(self._live[number].saved.request.limit_s for number in self._placed)
+
     def has_steps_of(self, script: Step) -> bool:
         """Whether any that holds slots was launched by that serial step, and not by a helper of an earlier one."""
         owners = (self._live[number].saved.launcher.owner for number in self._placed)

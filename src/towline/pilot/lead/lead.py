@@ -332,7 +332,10 @@ class Lead:
         return has_ended()
 
     async def _watch_progress(self) -> None:
-        self._fail(await watch_progress(self._gang, lambda: self._stall() or self._deliveries.must_wait, self._report))
+        def is_stalled() -> object:
+            return self._stall() or self._deliveries.must_wait
+
+        self._fail(await watch_progress(self._gang, is_stalled, self._launched.has_time_limit, self._report))
 
     async def _serve_cuts(self) -> None:
         self._fail(Failure(text=await self._checkpoints.serve_orders(), is_refusal=True))

@@ -20,10 +20,12 @@ _LOOK_S, _LOOK_WHILE_WORKING_S = 2.0, 15.0
 _STACKS_IN_A_REASON = 3
 
 
-def is_stuck(nodes: Sequence[Progress]) -> bool:
+def is_stuck(nodes: Sequence[Progress], *, has_step_limit: bool) -> bool:
     """A script that works cannot free ranks that all wait for messages, but it may be about to feed a blocked one."""
     ranks = {activity for node in nodes for activity in node.ranks}
     scripts = {activity for node in nodes for activity in node.scripts}
+    if has_step_limit:  # its launcher will end it, as `timeout` would
+        scripts.add("works")
     return ranks == {"awaits messages"} or ("works" not in ranks | scripts and bool(ranks or "blocked" in scripts))
 
 
@@ -32,7 +34,9 @@ async def stacks_of(nodes: Gang) -> list[Stack]:
     return merged(stack for answer in answers for stack in answer)
 
 
-async def watch_progress(nodes: Gang, is_stalled: Callable[[], object], report: Callable[[Report], None]) -> Failure:
+async def watch_progress(
+    nodes: Gang, is_stalled: Callable[[], object], has_step_limit: Callable[[], bool], report: Callable[[Report], None]
+) -> Failure:
     """Returns only if the job is to fail."""
     own, limit_s, was_said = nodes.own, nodes.launch.spec.fail_if_stuck_s, False
     looked_s, said_after_s = now_s(), min(SAID_AFTER_S, (limit_s or 2 * SAID_AFTER_S) / 2)
@@ -43,7 +47,7 @@ async def watch_progress(nodes: Gang, is_stalled: Callable[[], object], report: 
         if is_working := any(each and "works" in each.ranks for each in answers):
             own.stuck_s = 0.0
         elif all(answers) and not is_stalled():
-            own.stuck_s = own.stuck_s + gap_s if is_stuck(answers) else 0.0
+            own.stuck_s = own.stuck_s + gap_s if is_stuck(answers, has_step_limit=has_step_limit()) else 0.0
         if was_said != (own.stuck_s >= said_after_s):
             was_said = not was_said
             report(Stuck(incarnation=nodes.launch.incarnation, is_stuck=was_said, for_s=own.stuck_s))

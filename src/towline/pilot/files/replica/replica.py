@@ -32,7 +32,7 @@ from towline.pilot.files.replica.cleared import Cleared
 from towline.pilot.files.replica.deferred import Deferred, may_wait
 from towline.pilot.files.replica.disk import open_if_same, past_sockets, write_now
 from towline.pilot.files.replica.early_bytes import EarlyBytes
-from towline.pilot.files.replica.file_table import NO_SLOT, USED_BITS, Entry, FileTable
+from towline.pilot.files.replica.file_table import NO_SLOT, USED_BITS, Entry, FileTable, Record
 from towline.pilot.files.replica.idle_files import UNASKED, IdleFiles
 from towline.pilot.files.replica.inode_records import InodeRecords
 from towline.pilot.files.replica.model import AtNode, Fresh, Inode, Model, unlinked_name
@@ -126,6 +126,10 @@ class Replica:
         if not self.file_table.has_records:
             return
         records = without_short_lived(self.file_table.take_records(), self.file_table, self.unlinked_fd)
+        for part in self.uses.split_at_appends(records):
+            self._take_records(part)
+
+    def _take_records(self, records: Sequence[Record]) -> None:
         changes, any_untimed = changes_from(records, self.slots, self.mapped_elsewhere)
         self.uses.note_reads(records)
         touched = self.uses.touched_while_empty(records)
@@ -148,11 +152,18 @@ class Replica:
             elif change.id in self.model.inodes:
                 if isinstance(change, Wrote):
                     written[change.id] = change.appended
-                    if change.id in self.uses.sights.appending:
-                        change.appended |= change.start == self.model.inodes[change.id].size
-                self._adopt(change)
+                self._adopt(self._as_append(change) if change.id in self.uses.sights.appending else change)
         for file_id, appended in written.items():
             self.on_written(file_id, appended)
+
+    def _as_append(self, change: ContentChange) -> ContentChange:
+        """In a file that Fortran has opened at its end. There `endfile` sets the size that the file has already."""
+        size = self.model.inodes[change.id].size
+        if isinstance(change, Wrote):
+            change.appended |= change.start == size
+        elif isinstance(change, Resized) and 0 < change.size == size:
+            return Wrote(change.id, size, size, change.time_ns, appended=True)
+        return change
 
     def _check_name_was_free(self, change: NameChange) -> None:
         """If the model has a name that a process could make, its file had gone from the disk."""

@@ -10,7 +10,7 @@ import re
 import stat
 import time
 from collections import deque
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import TypeVar
 
 from towline.host.layouts.files import (
@@ -91,6 +91,15 @@ class Uses:
             with contextlib.suppress(OSError), open(self.script.open(os.O_RDONLY), "rb") as file:
                 self.sights.script = file.read(_MOST_SCRIPT_BYTES)
         return joined_sights([self.sights]) if self.keeps_reads else None
+
+    def split_at_appends(self, records: Sequence[Record]) -> Iterator[Sequence[Record]]:
+        """What was written to a file before Fortran first opened it at its end must be taken before that is known."""
+        start = 0
+        for at, record in enumerate(records) if self.keeps_reads else ():
+            if record[0] == TO_APPEND | TIMED and record[1] not in self.sights.appending:
+                yield records[start:at]
+                start = at
+        yield records[start:] if start else records
 
     def note_reads(self, records: Sequence[Record]) -> None:
         """Call it before the model has these records' changes."""
