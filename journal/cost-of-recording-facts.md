@@ -19,6 +19,23 @@ Reading each copy back does not show here, where the link is slower than the dis
 
 The file calls repeat on the same names, so they do not show the new cost of a first read or a vain look. By reading, that is one to five system calls, once for each name.
 
+The later fixes were timed in the same way at `266648cd`, on a day when the machine's own speed varied by a third between runs.
+
+| What | `1d6c495b` | `266648cd` |
+|---|---|---|
+| A cut of 1 GB counts | 5.62, 4.82, 4.09 s | 4.81, 6.63, 5.51 s |
+| A planned move stands still | 3.49, 4.02, 3.66 s | 3.38, 3.67, 4.40 s |
+| `run` of a short program | 1.25, 1.34, 1.25 s | 1.01, 1.24, 1.37 s |
+| A later round of ten files | 0.07, 0.10, 0.09 core-s | 0.09, 0.11, 0.06 core-s |
+| The memory that `delivery_rounds` reports in those rounds | 135, 142, 144 MB | 155, 156, 178 MB |
+| A small file is read | 4.97, 5.24, 4.40 µs | 6.03, 4.45, 4.08 µs |
+| It is rewritten | 13.31, 14.26, 15.68 µs | 13.11, 15.39, 11.32 µs |
+| `stat` outside the directory | 2.03, 1.64, 1.98 µs | 2.22, 1.57, 1.48 µs |
+| A folder is listed | 10.59, 10.67, 12.07 µs | 12.95, 11.95, 8.71 µs |
+
+The cut was slower in two pairs of three, by 38% and 35%, and faster in the first. Delivery took 10 to 24% more memory in every pair. The first delivery's time was cut from
+that output. These are plain jobs, so the rows do not show what the stand-ins' jobs pay to record their listings, nor a static tool's extra walk of each outside path.
+
 Messages were timed in the same way at `0dd8ccb0`, after the carrier's fixes, with `messages.py node site --repeats 1 --no-stock`.
 
 | What | `1d6c495b` | `0dd8ccb0` |
