@@ -30,7 +30,7 @@ These tables give each row's outcome. A link leads to the bug's own file. An ope
 | A20 | A pilot can start beyond `node_limit`. | Open, with a test: [pilot-starts-beyond-node-limit](bugs/pilot-starts-beyond-node-limit.md). |
 | A21 | static-tool-cannot-print-to-a-batch-log. | Fixed: [static-tool-cannot-print-to-a-batch-log](bugs/static-tool-cannot-print-to-a-batch-log.md). |
 | A22 | `ld.so --library-path DIR PROGRAM` exits with status 127. | Fixed: [loaders-own-library-path-fails](bugs/loaders-own-library-path-fails.md). |
-| A23 | A command that only a Makefile names stays behind. | Open, with a test: [command-in-makefile-stays-behind](bugs/command-in-makefile-stays-behind.md). |
+| A23 | A command that only a Makefile names stays behind. | Fixed: [command-in-makefile-stays-behind](bugs/command-in-makefile-stays-behind.md). |
 | A24 | A leg cannot deliver a name that an earlier leg has removed. | Fixed: [remade-file-waits-to-be-delivered](bugs/remade-file-waits-to-be-delivered.md). |
 | A25 | A job cannot write in a folder that was made to hold a dataset. | Fixed: [inner-datasets-parent-is-read-only](bugs/inner-datasets-parent-is-read-only.md). |
 | A26 | A relative link into a dataset dangles after a fetch elsewhere. | Fixed: [link-into-inner-dataset-dangles](bugs/link-into-inner-dataset-dangles.md). |
@@ -53,14 +53,14 @@ These tables give each row's outcome. A link leads to the bug's own file. An ope
 | Id | What goes wrong | Outcome |
 |---|---|---|
 | B1 | A file that the user has removed still reaches a later job of the stand-ins. | Fixed: [follower-gets-file-you-removed](bugs/follower-gets-file-you-removed.md). |
-| B2 | With no MPI in any leg, a last step that prints the logs hides a failed leg from the success check. | Open, with a test: [earlier-serial-leg-passes-success-check](bugs/earlier-serial-leg-passes-success-check.md). |
+| B2 | With no MPI in any leg, a last step that prints the logs hides a failed leg from the success check. | Fixed for like commands: [earlier-serial-leg-passes-success-check](bugs/earlier-serial-leg-passes-success-check.md). The rest is open, with a test: [unlike-serial-leg-passes-success-check](bugs/unlike-serial-leg-passes-success-check.md). |
 | B3 | The trace of a script that the job wrote passes the success check. | Fixed: [generated-scripts-trace-passes-success-check](bugs/generated-scripts-trace-passes-success-check.md). Fixed: [trace-of-trap-passes-success-check](bugs/trace-of-trap-passes-success-check.md). |
-| B4 | An earlier leg's words pass the success check if the legs run without a launcher. | Open, with a test: [earlier-serial-leg-passes-success-check](bugs/earlier-serial-leg-passes-success-check.md). |
+| B4 | An earlier leg's words pass the success check if the legs run without a launcher. | Fixed for like commands: [earlier-serial-leg-passes-success-check](bugs/earlier-serial-leg-passes-success-check.md). The rest is open, with a test: [unlike-serial-leg-passes-success-check](bugs/unlike-serial-leg-passes-success-check.md). |
 | B5 | The copy of `tail -f log >copy &` is short if another node writes the log. | It did not show, for short lines on two nodes. A like fault did. Fixed: [copy-behind-tail-is-empty](bugs/copy-behind-tail-is-empty.md). |
 | B6 | A quoted cell inside double quotes runs as code. | Fixed: [quoted-cell-inside-a-sentence-runs-as-code](bugs/quoted-cell-inside-a-sentence-runs-as-code.md). |
 | B7 | With an exported function, `x=$(false; echo a)` no longer fails `--before`. | No bug in that form: the job fails with or without a function. The shells differ only where the status is tested, as before an "or", and [the manual names both](../docs/jobs.md). |
-| B8 | A late input goes unreported after many vain looks or if clocks differ, and a namesake in another folder raises a false alarm. | Fixed: [many-looks-hide-a-late-input](bugs/many-looks-hide-a-late-input.md), [neighbours-stop-file-fails-run](bugs/neighbours-stop-file-fails-run.md), [unchecked-job-passes-in-silence](bugs/unchecked-job-passes-in-silence.md). The clocks are a [stated limit](../docs/workflows.md#stale-versions). The new check has two more gaps. Open, with a test: [second-read-misses-your-edit](bugs/second-read-misses-your-edit.md), [listing-misses-your-change](bugs/listing-misses-your-change.md). |
-| B9 | A branch's changed file counts as read if `cp` reads it. | Open, with a test: [copy-of-branch-file-passes-for-a-read](bugs/copy-of-branch-file-passes-for-a-read.md). |
+| B8 | A late input goes unreported after many vain looks or if clocks differ, and a namesake in another folder raises a false alarm. | Fixed: [many-looks-hide-a-late-input](bugs/many-looks-hide-a-late-input.md), [neighbours-stop-file-fails-run](bugs/neighbours-stop-file-fails-run.md), [unchecked-job-passes-in-silence](bugs/unchecked-job-passes-in-silence.md). The clocks are a [stated limit](../docs/workflows.md#stale-versions). The new check had two more gaps. Fixed: [second-read-misses-your-edit](bugs/second-read-misses-your-edit.md), [listing-misses-your-change](bugs/listing-misses-your-change.md). |
+| B9 | A branch's changed file counts as read if `cp` reads it. | Fixed: [copy-of-branch-file-passes-for-a-read](bugs/copy-of-branch-file-passes-for-a-read.md). |
 | B10 | A repeat under a key returns the old job although a file has been made since. | It did not show for ended jobs on one machine: a new file refused the repeat, whether the job had named it, computed its name or used a glob. Running jobs at other sites, and a folder's time, were not tried. |
 | B11 | An inline `getpid` gives the node's id in a jump table, or in code that is made at run time. | One jump table was tried, and rightly refused. Code made at run time is a [stated limit](../docs/files.md#static-programs-go-programs-and-raw-system-calls). |
 | B12 | A deferred file reads as missing if a link on its way is replaced during the call. | Not tried. |
@@ -74,7 +74,7 @@ These tables give each row's outcome. A link leads to the bug's own file. An ope
 | B20 | A launcher with no stand-in is not found, and the script completes without its model. | No bug: the script does the same under any queue that lacks that launcher. |
 | B21 | `wait` and `fetch` exit 0 for a job that missed a late input. | Fixed: [late-forcing-file-reads-as-absent](bugs/late-forcing-file-reads-as-absent.md). |
 | B22 | A checkpoint counts with a damaged chunk at its second site. | For new chunks, fixed: [copy-counts-before-it-is-read-back](bugs/copy-counts-before-it-is-read-back.md). Rot in a reused chunk is a [stated limit](../docs/storage.md#what-is-checked). |
-| B23 | A rerun, or a job that a script submits, is acknowledged without counting its dataset's copies again. | It shows: a rerun was acknowledged with one copy, and completed. With none it was acknowledged, and failed with the file's name. It is a [stated limit](../docs/promises.md#datasets) for a rerun, and a broken promise for a job that a script submits. |
+| B23 | A rerun, or a job that a script submits, is acknowledged without counting its dataset's copies again. | Fixed: [scripts-job-is-accepted-with-one-dataset-copy](bugs/scripts-job-is-accepted-with-one-dataset-copy.md). |
 | B24 | After a store is wiped, archived jobs' data has one copy until a whole audit ends, which with 83,000 roots was never seen. | [Fixed](bugs/archive-repair-waits-for-the-audit.md). |
 | B25 | A cut that a node took by itself is forgotten when two servers restart. | Fixed: [self-saved-cut-is-forgotten-at-a-restart](bugs/self-saved-cut-is-forgotten-at-a-restart.md). |
 | B26 | Revoking a `local` site's agent loses unsaved work, and `down` names the wrong cause. | No loss: the nodes saved the job by themselves. At the release `down` waited 100 s and gave a false warning, which has no test and was not tried again. |
@@ -138,7 +138,7 @@ These tables give each row's outcome. A link leads to the bug's own file. An ope
 | C20 | At full size, a replica's return was never seen to end, and a lone coordinator's restart failed. | Not tried. |
 | C21 | One guest in about 25 of the verbs test spun for half an hour. qemu is suspected. | Not tried. |
 | C22 | A site read 20 chunks for 16. | Not tried. |
-| C23 | `test_churn.py` and NetPIPE run out of their 90 s under load. | Not tried. |
+| C23 | `test_churn.py` and NetPIPE run out of their 90 s under load. | NetPIPE's test [timed the machine](changed-tests/netpipe.md). The other was not tried. |
 | C24 | A freshly started child hung once in `guard.py`. | Not tried. |
 | C25 | A process that `--before` leaves with its stdout open holds the ranks back. | It shows. A [stated limit](../docs/jobs.md#background-processes), of 6 minutes. |
 | C26 | The trial cut may fail a short job whose `--before` leaves a process with a socket. | It did not show on one node. Two were not tried. |
