@@ -162,7 +162,8 @@ enum {
 enum { CREATED, LINKED, REMOVED, RENAMED, WROTE, APPENDED, RESIZED, TOUCHED, NOT_FOUND /* to be removed or renamed */ };
 /* Like NOT_FOUND these change nothing, and no other node hears of them. */
 enum { SOUGHT = NOT_FOUND + 1, FIRST_READ /* since the file was opened or rewound */, FOUND, LISTED, TO_APPEND };
-enum { WAS_OPENED = 1, PRINTS_TO_LOG, PRINTS_TO_DEVICE }; /* `a` in FOUND and LISTED, which name the program */
+/* `a` in FOUND and LISTED, which name the program */
+enum { WAS_OPENED = 1, PRINTS_TO_LOG, PRINTS_TO_DEVICE, WAS_REWOUND };
 enum { MOST_INPUTS = 1 << 24 }; /* an input's id is lower: see store/paged/names.py */
 enum { AFRESH = 1 << 16 }; /* beside the mode in CREATED: the call would have emptied or refused an existing file */
 enum { TIMED = 0x100 }; /* in `kind`. Without it, as from the first release, `time_ns` is the file's mtime afterwards */

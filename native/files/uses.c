@@ -99,7 +99,7 @@ long note_status_seen(struct call *call, struct entry *entry) {
     return is_by_name && listing_generation != descriptor_generation() + 1 ? log_tested(call, entry) : 0;
 }
 
-enum finding { TESTED, OPENED, OPENED_SOURCE, EXECUTED };
+enum finding { TESTED, OPENED, REWOUND, OPENED_SOURCE, EXECUTED };
 
 static long on_found(struct call *call) {
     struct stat status;
@@ -107,11 +107,13 @@ static long on_found(struct call *call) {
     struct entry *entry = file_table_find(file_table, status.st_dev, status.st_ino);
     if (!entry || entry->flags & OUTSIDE) return 0;
     enum finding how = call->arg[3];
-    long verdict = how == OPENED && opens_to_append ? log_unless_recent(call, entry, TO_APPEND, 0, "") : 0;
+    int is_to_append = (how == OPENED || how == REWOUND) && opens_to_append;
+    long verdict = is_to_append ? log_unless_recent(call, entry, TO_APPEND, 0, "") : 0;
     if (verdict || entry->id >= MOST_INPUTS) return verdict;
     if (how == TESTED) return log_tested(call, entry);
     if (!S_ISREG(status.st_mode) || is_known_source(entry)) return 0;
-    if ((verdict = log_unless_recent(call, entry, FOUND, WAS_OPENED, program_name()))) return verdict;
+    verdict = log_unless_recent(call, entry, FOUND, how == REWOUND ? WAS_REWOUND : WAS_OPENED, program_name());
+    if (verdict) return verdict;
     if (how == EXECUTED) return log_use(call, entry, FIRST_READ, 0, "");
     if (how == OPENED_SOURCE) sources[entry->id % MOST_SOURCES] = entry->id;
     attributes_beside(file_table, entry)->is_read_logged = 0;
@@ -140,7 +142,7 @@ static void note_links_in(int at, const char *path) {
 void note_use(const struct call *call, long result) {
     const long *a = call->arg;
     long number = call->number;
-    if (number == SYS_lseek && !result && (int)a[2] == SEEK_SET) note_found(a[0], "", AT_EMPTY_PATH, OPENED);
+    if (number == SYS_lseek && !result && (int)a[2] == SEEK_SET) note_found(a[0], "", AT_EMPTY_PATH, REWOUND);
     int is_stat = number == SYS_newfstatat || number == SYS_statx;
     int has_start = is_stat || number == SYS_openat || number == SYS_readlinkat || number == SYS_faccessat ||
                     number == SYS_faccessat2;

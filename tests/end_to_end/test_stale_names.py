@@ -31,6 +31,8 @@ FILES = (
         ("find deep -type f -exec cat {} +", "mkdir deep/2002; echo 2 >deep/2002/a", "/deep/2002", True),
         ("test -e GO_ON", "rm GO_ON", "/GO_ON", False),
         ("test -r GO_ON", "rm GO_ON", "/GO_ON", True),
+        ("ls | sort; test -e GO_ON", "rm GO_ON", "/GO_ON", True),
+        ("cat $(ls -d for*)", "ln -sfn era.1 forcing", "/forcing", True),
         ("test -s GO_ON", "echo now >GO_ON", "/GO_ON", False),
         ("cat $PWD/chained", "ln -sfn era.1 forcing", "/forcing", False),
         ("cd current", "ln -sfn m2 current", "/current", True),
@@ -52,6 +54,22 @@ def test_names_that_a_job_was_not_after_fail_nothing(jobs):
     jobs.sh("touch notes.txt obs~ next.sh new.log in/b m1/other.py m1/table.2 m2/plot.png; rm old.log core")
     jobs.sh("echo still >GO_ON; ln -sfn ./era.0 forcing")
     assert jobs.outcome(jobs.let_end(reader)) == ("COMPLETED", "")
+
+
+@pytest.mark.parametrize(
+    ("change", "state"), [("sed -i s/old/new/ obs; rm case.1", "COMPLETED"), ("echo new >obs; touch note", "FAILED")]
+)
+@pytest.mark.parametrize("by_job", [False, True])
+def test_an_open_file_shows_only_a_change_in_place(jobs, change, state, by_job):
+    jobs.sh(FILES)
+    (jobs.towline.cwd / "model.py").write_text(
+        "import os\nfile, unread = open('obs', 'rb', 0), open('case.1')\nfile.read()\n"
+        f"os.system('touch used; {GATE}')\nfile.seek(0), file.read(), unread.read()"
+    )
+    reader = jobs.submit(f"{sys.executable} -S model.py")
+    jobs.await_file(reader, "used")
+    jobs.await_end(jobs.submit(change)) if by_job else jobs.sh(change)
+    assert jobs.outcome(jobs.let_end(reader))[0] == state
 
 
 def test_a_loop_writes_a_new_input_and_submits(jobs):

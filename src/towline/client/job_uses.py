@@ -33,6 +33,7 @@ from towline.store.tree_history import Run, Tracked
 from towline.store.tree_namespace import Namespace
 
 _MOST_SCRIPTS, _MOST_SCRIPT_BYTES = 100, 1 << 16
+_AT_ONCE_NS = 10**7  # a read this soon after the opening needs no time of its own
 
 
 def name_of(path: bytes) -> str:
@@ -138,6 +139,24 @@ class JobUses:
                 if is_tested(name_of(path)):
                     reads[path] = max(at_ns, reads.get(path, 0))
         return reads
+
+    @functools.cached_property
+    def opened(self) -> dict[bytes, int]:
+        """When the name of each file that it has opened last led to that. A static program's read stands for this."""
+        return self._by_path(self.output.reads) | self._by_path(self._sights.opened)
+
+    @functools.cached_property
+    def held_since(self) -> dict[bytes, int]:
+        """Of `reads`, those by an older descriptor. That keeps a replaced or removed file, but shows a write to it."""
+        read = self._by_path(self.output.reads)
+        ages_ns = {path: at_ns - self.opened[path] for path, at_ns in self.reads.items() if read.get(path) == at_ns}
+        return {path: self.opened[path] for path, age_ns in ages_ns.items() if age_ns > _AT_ONCE_NS}
+
+    @functools.cached_property
+    def kept_inodes(self) -> set[bytes]:
+        """The paths that lead to the same file as they did at its start."""
+        inputs, origins = list(self.before.entries.values()), zip(self.after.entries, self.output.origins, strict=False)
+        return {path for path, at in origins if 0 <= at < len(inputs) and inputs[at] is self.before.entries.get(path)}
 
     def _by_path(self, times_ns: Mapping[int, int]) -> dict[bytes, int]:
         """A file counts under each of its names."""

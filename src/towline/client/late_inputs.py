@@ -20,6 +20,7 @@ from towline.client.job_uses import JobUses
 from towline.client.listings import Listing, shape_of
 from towline.client.rivals import Rivals
 from towline.client.session import Session
+from towline.host.change_times import birth_ns
 from towline.host.tasks import for_each
 from towline.protocol.api import MAX_JOBS_PER_REQUEST, GetJobs
 from towline.protocol.base import JobId, Refusal
@@ -239,6 +240,23 @@ def _touched_before(uses: JobUses, since_ns: int, times_ns: Mapping[bytes, int])
     return touched
 
 
+def _stale_reads(uses: JobUses, since_ns: int) -> list[bytes]:
+    """Like `_touched_before`. After a file's opening, only a write to that very file counts."""
+    held = uses.held_since
+    later = _touched_before(uses, since_ns, {path: uses.reads[path] for path in held})
+    in_place = [path for path in later if _was_written_in_place(path, held[path])]
+    return _touched_before(uses, since_ns, uses.reads | held) + in_place
+
+
+def _was_written_in_place(path: bytes, since_ns: int) -> bool:
+    """Whether the file has changed since then, and already lay there."""
+    status, folder = _status_of(path), _status_of(os.path.dirname(path))
+    if not (status and folder and status.st_ctime_ns >= since_ns):
+        return False
+    is_older = (born_ns := birth_ns(path)) is not None and born_ns < since_ns
+    return folder.st_ctime_ns < since_ns or (is_older and status.st_mtime_ns == status.st_ctime_ns)  # as no move leaves
+
+
 def _is_still_there(uses: JobUses, path: bytes) -> bool:
     """Whether a test would find the same kind of thing, or a link lead to the same place."""
     found, history = uses.before.entries[path], uses.inputs.history.get(path)
@@ -260,7 +278,7 @@ async def _users_change(session: Session, uses: JobUses, since_ns: int, repeated
     assert uses.job.inputs
     contents = Contents([session.store.reader(uses.job.inputs.sites)])
     users, had = _UsersFiles(uses.job.input_path), set(map(str, uses.inputs.had))
-    for path in await asyncio.to_thread(_touched_before, uses, since_ns, uses.reads):
+    for path in await asyncio.to_thread(_stale_reads, uses, since_ns):
         read, status = uses.before.entries[path], _status_of(real := os.path.realpath(path))
         # The directory may hold an older version, which jobs that this one has had went on to change.
         versions = [read, *(each.entry for each in users.brought(path, had) if not each.is_merged)]

@@ -33,6 +33,7 @@ from towline.store.tree_history import look_of
 from towline.store.tree_namespace import Named, shown
 
 _FOUND, _LISTED = b"?", b"*"  # before a path: only what kind of thing is there matters, or which names are new in it
+_HELD = b"<"  # likewise: the file was open, so only a write to that very file matters
 # A key is a path, one of those, or a shape of store/looks.py. No change before `after_ns` matters to that job.
 _SCHEMA = """
 CREATE TABLE IF NOT EXISTS jobs (job INTEGER PRIMARY KEY, facts BLOB, back_at REAL, has_passed INTEGER);
@@ -120,6 +121,8 @@ class Rivals:
             own_shapes.update(shapes)
             writes.append((id, path, write.at_ns, uses.replaced_ns(path), bool(new) and not write.is_append, change))
             writes += [(id, shape, write.at_ns, 0, False, change) for shape in shapes]
+            if path in uses.kept_inodes:
+                writes.append((id, _HELD + path, write.at_ns, 0, False, change))
             if old and (type(old) is not type(new) or isinstance(new, Symlink)):
                 writes.append((id, _FOUND + path, write.at_ns, 0, False, change))
             for name in (path, *parents_of(path)) if new else ():
@@ -130,10 +133,12 @@ class Rivals:
                 writes.append((id, _LISTED + os.path.dirname(name), write.at_ns, 0, False, made))
         used = [
             (id, key, at_ns, uses.replaced_ns(key), encode(uses.before.entries.get(key)))
-            for key, at_ns in (uses.looks | uses.reads).items()
+            for key, at_ns in (uses.looks | uses.reads | uses.held_since).items()
             if job.state == "completed" and at_ns != WAS_PUT and key not in own_shapes
         ]
         if job.state == "completed":
+            for path, at_ns in uses.held_since.items():
+                used.append((id, _HELD + path, uses.reads[path], at_ns, encode(uses.before.entries[path])))
             listings = uses.listings(for_jobs=True)
             for path, at_ns in uses.found(listings).items():
                 used.append((id, _FOUND + path, at_ns, uses.replaced_ns(path), encode(uses.before.entries[path])))
@@ -232,7 +237,7 @@ class Rivals:
                     versions = _Versions(session, change.path, job, writer)
                     if not is_held and await versions.differ(found, change, self._own(job, key)):
                         return _describe(found, change, writer.id, "found" if key.startswith(_FOUND) else "read")
-                if not change.is_append and key.removeprefix(_FOUND) == change.path:
+                if not change.is_append and key.removeprefix(_FOUND).removeprefix(_HELD) == change.path:
                     break
         return ""
 

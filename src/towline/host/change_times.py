@@ -1,13 +1,16 @@
-"""Whether a file's inode, size and times can later prove that its content is unchanged."""
+"""Whether a file's inode, size and times can later prove that its content is unchanged, and when it was made."""
 
 import ctypes
 import os
+import struct
 import time
 
 SETTLED_S = 2.0  # some file systems keep whole seconds
 # By the numbers of `statfs`: ext4, XFS, Btrfs, ZFS, NFS, Lustre and GPFS. Others, such as tmpfs, FAT and those of FUSE,
 # do not always move the change time.
 _KEEP_CHANGE_TIMES = {0xEF53, 0x58465342, 0x9123683E, 0x2FC12FC1, 0x6969, 0x0BD00BD0, 0x47504653}
+_AT_FDCWD, _STATX_BTIME = -100, 0x800
+_STATX = struct.Struct("I76xqI164x")  # what it has filled in, and the time of birth
 
 _libc = ctypes.CDLL(None)
 
@@ -15,6 +18,15 @@ _libc = ctypes.CDLL(None)
 def keeps_change_times(fd: int) -> bool:
     answer = (ctypes.c_long * 32)()
     return _libc.fstatfs(fd, answer) == 0 and answer[0] in _KEEP_CHANGE_TIMES
+
+
+def birth_ns(path: bytes) -> int | None:
+    """None if the file system or the C library does not tell."""
+    answer = ctypes.create_string_buffer(_STATX.size)
+    if not hasattr(_libc, "statx") or _libc.statx(_AT_FDCWD, path, 0, _STATX_BTIME, answer):
+        return None
+    filled, seconds, nanoseconds = _STATX.unpack(answer.raw)
+    return int(seconds * 10**9 + nanoseconds) if filled & _STATX_BTIME else None
 
 
 def shows_later_writes(fd: int) -> bool:

@@ -152,6 +152,7 @@ class Sights(msgspec.Struct, omit_defaults=True):
     touched: dict[bytes, int] = {}  # like `Tree.looks`, where it then made the file with `touch`
     script: bytes = b""  # the start of its text, which tells what those were for
     appending: set[int] = set()  # the ids of the files that Fortran has opened at their ends
+    opened: dict[int, int] = {}  # the inputs that it has opened by name, by their indexes
 
 
 class Tree(msgspec.Struct):

@@ -28,6 +28,7 @@ from towline.host.layouts.files import (
     TOUCHED,
     UNCHANGED,
     WAS_OPENED,
+    WAS_REWOUND,
     WROTE,
 )
 from towline.pilot.files.replica.file_table import Record
@@ -57,6 +58,7 @@ def joined_sights(of_nodes: Iterable[Sights | None]) -> Sights | None:
     if not (parts := list(filter(None, of_nodes))):
         return None
     sights = Sights(last_times(part.found for part in parts), touched=joined_looks(part.touched for part in parts))
+    sights.opened = last_times(part.opened for part in parts)
     for part in parts:
         sights.script = sights.script or part.script
         sights.appending |= part.appending
@@ -79,7 +81,7 @@ class Uses:
         self.sights = Sights()
         self.script: RunPath | None = None  # it exists once the script has started on this node
         self.read_earlier = set[int]()  # the indexes of the inputs that any node had read before the restore
-        self._opened = set[int]()  # since the restore, after which a read that merely goes on is logged again
+        self._opened = set[int]()  # or rewound since the restore, after which a read that goes on is logged again
         self._recent = deque[bytes](maxlen=_MOST_RECENT_LOOKS)  # keys of `looks`
 
     @property
@@ -115,9 +117,11 @@ class Uses:
                 overwritten.add(file_id)
 
     def _note_found(self, index: int, detail: int, program: bytes, time_ns: int) -> None:
-        if detail == WAS_OPENED:
+        if detail in (WAS_OPENED, WAS_REWOUND):
             self._opened.add(index)
-        if program not in _TIDYING and detail != PRINTS_TO_LOG:
+        if detail == WAS_OPENED:
+            self.sights.opened[index] = time_ns
+        if program not in _TIDYING and detail not in (PRINTS_TO_LOG, WAS_REWOUND):
             self.sights.found[index] = time_ns
 
     def note_read(self, file_id: int, time_ns: int = 0) -> None:
