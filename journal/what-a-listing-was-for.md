@@ -2,7 +2,7 @@
 
 **The problem.** [A job completed on a stale glob](bugs/listing-misses-your-change.md). But nearly every job lists its directory, and users add files there all day. `cat obs/*` and `rm -f obs/*.tmp` list a folder with the same calls.
 
-**The choice.** The job records facts: the folder, the time, and whether a shell or another program listed it. Python's imports, tools that tidy up, and an `ls` that prints to the job's output are left out there. The client then takes the patterns from the job's script, and from the scripts among its inputs that it has read. Where no pattern accounts for a listing, the user's names count if they are like those in the folder. Other jobs' names count only by a pattern that the job's own uses bear out, or by a command that takes all of a folder's names. `client/listings.py` has the rules.
+**The choice.** The job records facts: the folder, the time, and whether a shell or another program listed it. Python's imports, tools that tidy up, and an `ls` that prints to the job's output are left out there. The client then takes the patterns from the job's script, and from the scripts among its inputs that it has read. Where the scripts take all of a folder's names, the user's count if they are like those there. Other jobs' names count only by a pattern that the job's own uses bear out, or by a command that takes all of a folder's names. `client/listings.py` has the rules.
 
 **A first attempt was undone.** It judged other jobs' names as it did the user's. Five of the ten tests in `tests/end_to_end/test_job_graphs.py` failed, two of them graphs with no race, since each job runs `find d` while others fill `d`. A model that tried to break it found more sound jobs that read `FAILED`, and reading it again showed the last four:
 
@@ -17,6 +17,8 @@
 | `(a + b)*t` in a Python script passed for a pattern that matches `notes.txt` | A word that looks like a product or a subscript is none. |
 | `ls -l old.log`, after the user has removed that | What `ls` prints to the job's output is no test. |
 
+**A second attempt guessed too much.** It took any star in any script for a pattern, inferred a variable's value from the names that the job used, and counted alike names for any listing that no pattern explained. A model soon found five more kinds of sound job that failed: [a product](bugs/product-in-script-fails-sound-job.md), [an underscore](bugs/case-name-with-underscore-fails-sound-job.md), [a run's folder](bugs/pattern-in-run-folder-counts-at-the-top.md), [a vain search](bugs/search-that-finds-nothing-fails-sound-job.md) and [`/bin/rm`](bugs/rm-by-path-fails-sound-job.md). A rule for each would have left the next kind. So failure now needs certainty: `programs/script_patterns.py` splits shell code into commands and words, and leaves out whatever it cannot resolve. That replaces the table's rules on alike names, variables and products. [What it gives up](bugs/unexplained-listing-misses-your-file.md) passed in silence in the last release too.
+
 These options were weighed by reading, and not built.
 
 | Option | Why not |
@@ -27,4 +29,4 @@ These options were weighed by reading, and not built.
 | Take the pattern from the process | bash, dash and Python each match names with their own code. |
 | Count any change of a file that was only tested | `[ -f log ]` would fail each job of an array that appends to that log. |
 
-**What it costs.** The rules are a guess at intent, and so err both ways. A job that copies `*.nml` and uses one of them fails if the user has added another by then, unless that was for the next submission of the same script. [A job whose scripts do not explain its listing misses another job's file](bugs/listing-misses-other-jobs-file.md) in silence.
+**What it costs.** The text does not show which commands ran, nor what became of a name. A job that copies `*.nml` and uses one of them fails if the user has added another by then, unless that was for the next submission of the same script. [A job whose scripts do not explain its listing misses another job's file](bugs/listing-misses-other-jobs-file.md) in silence.

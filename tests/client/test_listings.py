@@ -11,25 +11,48 @@ from towline.programs.name_uses import NameUses
     [
         ("cat obs/*", "shell", "obs", "a", "b c.nc", "a~ .a.swp"),
         ('D=obs; for f in "$D"/*.nc; do :; done', "shell", "obs", "a.nc a.txt", "b.nc", "b.txt"),
-        ("cd obs; cat *", "shell", "obs", "a.nc", "b.nc", "README plot.png"),
+        ("cd obs; cat *", "shell", "obs", "a.nc", "b.nc plot.png", "a.nc~"),
         ("n=$(ls *.nc | wc -l)", "shell", "", "", "b.nc", "b.nml"),
         ("ls -t restart.* | head -n 1", "shell", "", "restart.1", "restart.2", "in.2"),
         ("ls obs | wc -l", "program", "obs", "a", "b notes", "a~"),
-        ("ls obs | sort", "program", "obs", "a", "b", "notes run.sh b.log"),
-        ("ls $1 | wc -l", "program", "obs", "", "b.nc", "README.md"),
-        ("ls | grep -c dat", "program", "", "a.dat a.txt", "b.dat", "b.txt"),
+        ("ls obs | sort >list", "program", "obs", "a", "b", "notes run.sh b.log"),
+        ("ls $1 | wc -l", "program", "obs", "", "", "b.nc README.md"),
+        ("ls | grep -c dat", "program", "", "a.dat a.txt", "", "b.dat b.txt"),
         ('glob.glob(f"{top}/obs/*.nc")', "program", "obs", "a.nc a.csv", "b.nc", "b.csv"),
-        ('find out -name "m$1_*.nc"', "program", "out", "m1_a.nc", "m1_b.nc", "m2_a.nc"),
-        ('glob.glob(os.path.join("out", f"m{n}_*.nc"))', "program", "out", "m1_a.nc", "m1_b.nc", "m2_a.nc"),
+        ('find out -name "m$1_*.nc"', "program", "out", "m1_a.nc", "", "m1_b.nc m2_a.nc"),
+        ('glob.glob(os.path.join("out", f"m{n}_*.nc"))', "program", "out", "m1_a.nc", "", "m1_b.nc m2_a.nc"),
         ('find . -name "core.*" -delete', "program", "out", "m1.nc", "", "m2.nc"),
         ("exec >run.log; ls -lh out", "program", "out", "m1.nc", "", "m2.nc"),
         ("ls out | grep m$1", "program", "out", "m1.nc", "", "m2.nc"),
         ("cp *.nml $W; cd $W; cp *.nc $SLURM_SUBMIT_DIR", "shell", "", "a.nml m1.nc", "b.nml", "m2.nc"),
         ("cd $SLURM_SUBMIT_DIR; cat *.nc", "shell", "", "a.nc", "b.nc", ""),
-        ("gzip out.$ID*", "shell", "", "out.1.a", "out.1.b", "out.2.a out.10.a"),
+        ("ID=1.; gzip out.$ID*", "shell", "", "out.1.a", "out.1.b", "out.2.a out.10.a"),
         ("./model; ls -l out/* 2>&1 || true; rm -f out/*.tmp", "shell", "out", "1.nc", "", "2.nc 2.tmp"),
         ("cat *.nml\nprint((a + b)*t)", "shell", "", "a.nml", "b.nml", "notes.txt"),
-        ("cat in.[0-9]\nprint(x[12], [path])", "shell", "", "in.1", "in.2", "x1 t"),
+        ("cat in.[0-9]\npython <<'END'\nprint(x[12], [path], a * b)\nEND", "shell", "", "in.1", "in.2", "x1 t"),
+        ("(( m = n * 2 )); cat *.nml; let m=n*2; [[ $a == fig* ]]", "shell", "", "fig1.png", "b.nml", "fig2.png"),
+        ("awk '{\n print $1 * 2\n}' a; cat *.nml  # don't cp *", "shell", "", "fig1.png", "b.nml", "fig2.png"),
+        ("cp * $TMPDIR", "shell", "", "in.1", "in.2", "notes.txt"),
+        ("cat in/${CASE}_*.nc", "shell", "in", "exp_ctl_1.nc", "", "exp_warm_1.nc"),
+        ('CASE=exp_ctl; cat "in/${CASE}"_*.nc', "shell", "in", "exp_ctl_1.nc", "exp_ctl_2.nc", "exp_warm_1.nc"),
+        ("cp *.nml run_$ID; gzip run_$ID/*.nc $(pwd)/x/*.nc ../*.nc", "shell", "", "a.nml a.nc", "b.nml", "b.nc"),
+        ("cp *.nml run; gzip run/*.nc", "shell", "run", "a.nc", "b.nc", "b.nml"),
+        ("(cd run && gzip *.nc); cat *.nml", "shell", "", "", "b.nml", "b.nc"),
+        ("pack() { gzip *.nc; }; rm *.o; cd $W; pack; cd ..; cat *.log", "shell", "", "", "", "b.nc b.log"),
+        ("find . -name 'restart_*.nc' | sort | tail -n 1", "program", "", "old.dat", "restart_1.nc", "old.dat"),
+        ("find . -name 'core.*' -exec rm {} +; find . ! -name '*.nc'", "program", "", "a.dat", "", "a.dat core.1 a.nc"),
+        (
+            "/bin/rm -f *.log; \\rm *.a; command rm *.b; $RM *.c; /bin/ls *.d",
+            "shell",
+            "",
+            "",
+            "",
+            "x.log x.a x.b x.c x.d",
+        ),
+        ('files=(obs/*.nc); n="$(cat obs/*.csv | wc -l)"', "shell", "obs", "", "b.nc b.csv", "b.txt"),
+        ("#!/bin/csh\n@ n = 2 * 3\nforeach f (*.nc)\nend", "shell", "", "in.1", "b.nc", "in.2"),
+        ("echo *** start ***; sbatch --wrap 'cat *.nc'", "shell", "", "in.1", "", "in.2 b.nc"),
+        ("glob.glob('*.nc'); out.glob('*.csv')", "program", "", "a.nc a.csv", "b.nc", "b.csv"),
         ("julia tools/run.jl", "program", "tools", "run.jl a.toml", "", "b.toml"),
         ("ls -lt | head; ./model in.$1", "program", "", "in.1", "", "in.2"),
         ("ls | sort; ./model in.1", "program", "", "in.1", "", "in.2"),
@@ -38,7 +61,7 @@ from towline.programs.name_uses import NameUses
     ],
 )
 def test_which_new_names_a_listing_was_after(script, lister, folder, had, counted, others):
-    place = Folder([f"/top/{folder}".rstrip("/")], not folder, dict.fromkeys(had.split(), 0), had.split()[:1], ())
+    place = Folder([f"/top/{folder}".rstrip("/")], not folder, dict.fromkeys(had.split(), 1), had.split()[:1], ())
     listing = listing_of(place, {lister: 1}, NameUses([script]), for_jobs=False)
     assert list(filter(listing.sought_ns, f"{counted} {others}".split())) == counted.split()
 
@@ -85,6 +108,24 @@ def test_which_names_of_other_jobs_count(script, folder, used, unused, written, 
     place = Folder([f"/top/{folder}".rstrip("/")], not folder, used_ns, written.split(), ())
     listing = listing_of(place, {"shell": 1, "program": 1}, NameUses([script]), for_jobs=True)
     assert bool(listing.sought_ns(name)) == counts
+
+
+@pytest.mark.parametrize(
+    ("call", "name", "text", "counts"),
+    [
+        ("python3 model.py", "model.py", "print(a, b * c, d *e)", False),
+        ("./model in", "in", "files = *", False),
+        ("./post", "post", "#!/usr/bin/env python3\nx = y * 2", False),
+        ("./post", "post", "#!/bin/bash -e\ncat in.*", True),
+        ("sh -e tools/post 1", "post", "cat in.*", True),
+        ("./post.sh", "post.sh", "cat in.*", True),
+        ("cd $W; $TOP/post.sh", "post.sh", "cat in.*", False),
+    ],
+)
+def test_only_shell_code_has_bare_patterns(call, name, text, counts):
+    scripts = NameUses([f"rm -f *.tmp; {call}", text], [name])
+    listing = listing_of(Folder(["/top"], True, {"in.1": 0}, (), ()), {"shell": 1}, scripts, for_jobs=False)
+    assert bool(listing.sought_ns("in.2")) == counts
 
 
 def test_a_later_listing_for_something_else_does_not_date_a_pattern():

@@ -1,23 +1,23 @@
 """Which names a job was after when it listed a folder. Only those count if they have come or gone since its submission.
 
 Users add files to their folders all day, and the calls do not say what a listing was for. So a name counts if
-1. it matches a pattern in the job's scripts, or
-2. no pattern accounts for the listing, and it is like a name in that folder, by its ending or but for its numbers.
+1. it matches a pattern that the job's scripts are sure to have used there, or
+2. they take all names in that folder, and it is like one there, by its ending or but for its numbers.
 
 The job's own directory holds a mix of everything, so less is taken for alike there. Members fill one folder with alike
-names, each for itself, so another job's names count only by a pattern that is sure to have been meant for them, or by
-a command that takes every name in the folder.
+names, each for itself, so another job's names count only where the job's own uses bear out that they were meant.
 """
 
 import fnmatch
 import os
 import re
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
 
-from towline.programs.name_uses import VARIABLE, Glob, NameUses
+from towline.programs.name_uses import NameUses
+from towline.programs.script_patterns import Gathering, Glob
 from towline.store.tree import Lister
 
 _BACKUP = re.compile(r"[.#].*|.*(~|\.(bak|orig|sw[a-p]|yours\d*|job-\d+))", re.DOTALL)
@@ -55,27 +55,23 @@ class Listing(msgspec.Struct, array_like=True):
 
 def listing_of(folder: Folder, times_ns: Mapping[Lister, int], scripts: NameUses, *, for_jobs: bool) -> Listing:
     """What counts of the user's names, or with `for_jobs` of other jobs'."""
-    globs = [each for each in scripts.globs if _may_apply(each, folder)]
-    own = [*folder.written, *(name for name, at_ns in folder.used_ns.items() if at_ns)]
-    listed_ns, patterns = max(times_ns.values()), dict[str, int]()
-    for glob in (each for each in globs if not (each.is_idle or each.is_bare)):
-        for pattern in _expressions(glob.name, own):
-            if not for_jobs or _is_meant_for_others(glob, pattern, folder):
-                matches = filter(re.compile(pattern).fullmatch, folder.used_ns)
-                patterns[pattern] = listed_ns if glob.is_counted else _listed_by_ns(folder, matches, listed_ns)
-    if for_jobs and "program" in times_ns and _was_gathered(folder, scripts):
-        patterns[".*"] = max(patterns.get(".*", 0), _listed_by_ns(folder, folder.used_ns, times_ns["program"]))
-    if for_jobs or any(each.folders for each in globs):
+    patterns, all_ns = dict[str, int](), 0
+    for glob in (each for each in scripts.patterns.globs if each.lister in times_ns and _applies(each, folder)):
+        pattern, listed_ns = fnmatch.translate(glob.name), times_ns[glob.lister]
+        if not (glob.folders or re.search(r"\w", glob.name)):  # as `*` is
+            all_ns = max(all_ns, listed_ns)
+        elif not for_jobs or _is_meant_for_others(glob, folder):
+            used_ns = _listed_by_ns(folder, _matches(glob, folder.used_ns), listed_ns)
+            patterns[pattern] = max(patterns.get(pattern, 0), listed_ns if glob.is_counted else used_ns)
+    gatherings = [each for each in scripts.patterns.gatherings if "program" in times_ns and _covers(each, folder)]
+    if for_jobs:
+        if not all(each.only_lists for each in gatherings) and _has_only_read_all(folder):
+            patterns[".*"] = _listed_by_ns(folder, folder.used_ns, times_ns["program"])
         return Listing(patterns)
-    given = list(filter(_may_be_data, folder.used_ns))
-    has_used_all = bool(given) and not folder.is_top and all(map(folder.used_ns.get, given))
-    is_explained = any(re.fullmatch(pattern, name) for pattern in patterns for name in (*folder.used_ns, *own))
-    by_program = "program" in times_ns and (scripts.uses_a_lister or has_used_all) and not is_explained
-    by_shell = "shell" in times_ns and any(each.is_bare and not each.is_idle for each in globs)
-    if not (by_shell or by_program):
+    if not (all_ns := max(all_ns, times_ns["program"] if gatherings else 0)):
         return Listing(patterns)
-    kinds = _alike(folder, scripts) or ([] if folder.is_top or patterns else ["*"])
-    return Listing(patterns, dict.fromkeys(kinds, _listed_by_ns(folder, given, listed_ns)))
+    kinds = _alike(folder, scripts) or ([] if folder.is_top else ["*"])
+    return Listing(patterns, dict.fromkeys(kinds, _listed_by_ns(folder, filter(_may_be_data, folder.used_ns), all_ns)))
 
 
 def _listed_by_ns(folder: Folder, names: Iterable[str], last_ns: int) -> int:
@@ -83,29 +79,36 @@ def _listed_by_ns(folder: Folder, names: Iterable[str], last_ns: int) -> int:
     return min([last_ns, *filter(None, map(folder.used_ns.get, names))])
 
 
-def _is_meant_for_others(glob: Glob, pattern: str, folder: Folder) -> bool:
-    """Not if the job may be after its own files, or has not used the pattern there."""
-    if not (glob.folders or _starts_in(glob, folder)):
-        return False
-    matches = re.compile(pattern).fullmatch
-    given = [at_ns for name, at_ns in folder.used_ns.items() if matches(name) and not _BACKUP.fullmatch(name)]
-    was_empty = any("*" in name and matches(name) for name in folder.missed)
-    is_used = all(given) if any(given) else bool(was_empty or glob.folders)
-    return glob.is_counted or (is_used and not any(map(matches, folder.written)))
+def _matches(glob: Glob, names: Iterable[str]) -> list[str]:
+    return [name for name in names if fnmatch.fnmatchcase(name, glob.name) and not _BACKUP.fullmatch(name)]
 
 
-def _was_gathered(folder: Folder, scripts: NameUses) -> bool:
-    """The job's uses must bear that out, since it may have passed that command by. As with a pattern, it wrote none."""
-    unused = (name for name, at_ns in folder.used_ns.items() if not at_ns and name not in folder.listed)
-    if folder.is_top or folder.written or not all(map(_BACKUP.fullmatch, unused)):
-        return False
-    paths = [path.split("/") for path in folder.paths]
-    return any(
-        _ends_with(path[: len(path) - depth], each.folders)
-        for each in scripts.gatherings
-        for path in paths
-        for depth in range(1 + folder.depth * each.is_recursive)
+def _applies(glob: Glob, folder: Folder) -> bool:
+    """Where the scripts leave its folder in doubt, the job must have used a match there, or found none."""
+    is_there = (
+        any(_ends_with(path.split("/"), glob.folders) for path in folder.paths) if glob.folders else folder.is_top
     )
+    if not (is_there and glob.may_be_elsewhere):
+        return is_there
+    return glob.name in folder.missed or any(map(folder.used_ns.get, _matches(glob, folder.used_ns)))
+
+
+def _is_meant_for_others(glob: Glob, folder: Folder) -> bool:
+    """Not if the job may be after its own files, or has not used the pattern there."""
+    given = [folder.used_ns[name] for name in _matches(glob, folder.used_ns)]
+    is_used = all(given) if any(given) else bool(glob.name in folder.missed or glob.folders)
+    return glob.is_counted or (is_used and not _matches(glob, folder.written))
+
+
+def _has_only_read_all(folder: Folder) -> bool:
+    unused = (name for name, at_ns in folder.used_ns.items() if not at_ns and name not in folder.listed)
+    return not folder.written and all(map(_BACKUP.fullmatch, unused))
+
+
+def _covers(gathering: Gathering, folder: Folder) -> bool:
+    paths = [] if folder.is_top else [path.split("/") for path in folder.paths]
+    depths = range(1 + folder.depth * gathering.is_recursive)
+    return any(_ends_with(path[: len(path) - depth], gathering.folders) for path in paths for depth in depths)
 
 
 def _ends_with(path: Sequence[str], folders: Sequence[str]) -> bool:
@@ -131,30 +134,3 @@ def _kinds_of(name: str) -> tuple[str, str]:
 
 def _may_be_data(name: str) -> bool:
     return not (_BACKUP.fullmatch(name) or _NO_DATA.fullmatch(name))
-
-
-def _may_apply(glob: Glob, folder: Folder) -> bool:
-    if not glob.folders:
-        return _starts_in(glob, folder) or not folder.is_top
-    return any(_ends_with(path.split("/"), glob.folders) for path in folder.paths)
-
-
-def _starts_in(glob: Glob, folder: Folder) -> bool:
-    if not glob.entered:
-        return folder.is_top
-    return any(f"/{path}".endswith("/" + os.path.normpath(glob.entered)) for path in folder.paths)
-
-
-def _expressions(glob: str, names: Collection[str]) -> Iterator[str]:
-    """A variable, as in `out.$MEMBER.*`, stands for the values with which the pattern matches one of the names."""
-    parts = [fnmatch.translate(part)[:-2] for part in re.split(f"(?:{VARIABLE})+", glob)]  # without their anchors
-    if len(parts) == 1:
-        yield parts[0]
-        return
-    for value in (r"([0-9]+(?![0-9])|[^\W_]+(?![^\W_]))", "(.+)"):
-        if matches := list(filter(None, map(re.compile(value.join(parts)).fullmatch, names))):
-            for values in {match.groups() for match in matches}:
-                yield parts[0] + "".join(
-                    f"{re.escape(each)}(?![0-9]){part}" for each, part in zip(values, parts[1:], strict=True)
-                )
-            return
