@@ -164,6 +164,30 @@ def test_a_static_tool_is_shown_the_submitters_paths_and_can_use_them(run, top):
     assert run("--bring", top / "data", "--", "sh", "go") == wanted
 
 
+def test_a_static_launcher_starts_the_brought_program_and_script_beside_it(run, top):
+    """The program needs a brought library, and writes a file, which it could not while it was traced."""
+    sources = {
+        "-shared -o libseven.so": "int seven() { return 7; }",
+        "-o model -L. -lseven -Wl,-rpath,$ORIGIN": """#include <stdio.h>
+            #include <stdlib.h>
+            int main(int count, char **words) {
+                fprintf(fopen("made", "w"), "%s %d %d %s %s\\n", *words, seven(), count, words[count - 1], getenv("A"));
+            }""",
+        "-static -o launch": """#include <string.h>
+            int main(int count, char **words) {
+                char path[4096] = "";
+                readlink("/proc/self/exe", path, 4000), strcpy(strrchr(path, '/') + 1, words[1]);
+                return execv(path, words + 1);
+            }""",
+    }
+    write(top, {"tools/script": '#!/bin/sh\necho "$0 $1"\n'})
+    (top / "tools/script").chmod(0o755)
+    for options, code in sources.items():
+        subprocess.run(["cc", "-w", "-xc", "-", *options.split()], input=code, text=True, cwd=top / "tools", check=True)
+    line = f"A=b {top}/tools/launch model $(seq 3000); cat made; {top}/tools/launch script one"
+    assert run("--bring", top / "tools", "--", "sh", "-c", line) == f"model 7 3001 3000 b\n{top}/tools/script one\n"
+
+
 def test_a_dynamically_linked_go_program_bears_a_signal_and_knows_its_own_path(run, top):
     write(top, {"tool.go": STARTS_A_COMMAND})
     subprocess.run(["go", "build", "-o", "in/tool", "tool.go"], cwd=top, check=True)

@@ -73,7 +73,7 @@ from towline.pilot.files.tracing.glibc_calls import SYSTEMS_LOADER, GlibcCalls
 from towline.pilot.files.tracing.glibc_messages import GlibcMessages
 from towline.pilot.files.tracing.guard import Guard
 from towline.pilot.files.tracing.raw_calls import RawCalls
-from towline.pilot.files.tracing.raw_paths import Finder, RawPaths
+from towline.pilot.files.tracing.raw_paths import Finder, RawPaths, Starter
 from towline.pilot.files.tracing.tracer import Tracer
 from towline.pilot.files.tracing.unobserved import is_code
 from towline.protocol.base import Digest
@@ -304,9 +304,9 @@ class Workspace:
         """For processes that have ended, and that no later cut will hold."""
         self._outside.memory.abandon(ranks)
 
-    def follow_raw_calls(self, find: Finder, own_loaders: Sequence[bytes]) -> None:
+    def follow_raw_calls(self, find: Finder, own_loaders: Sequence[bytes], start: Starter | None = None) -> None:
         """`own_loaders` are those that the job has brought."""
-        self._raw_paths.find, self._has_own_system = find, bool(own_loaders)
+        self._raw_paths.find, self._raw_paths.start, self._has_own_system = find, start, bool(own_loaders)
         self.add_glibcs(own_loaders)
 
     def show_as_submitted(self, bundle: Path, entries: Mapping[str, Entry]) -> None:

@@ -25,7 +25,7 @@ import os
 import re
 import socket
 import struct
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 
 from towline.host.tasks import Tasks, for_each
@@ -139,7 +139,8 @@ class JobSoftware:
         (context.run_dir / _ANSWERS).mkdir()
         job.show_as_submitted(bundle, self._files.entries)
         job.audit_software(self._files.find_lost)
-        job.follow_raw_calls(self._find_for_raw_call, [bytes(bundle / loader) for loader in software.loaders.values()])
+        loaders = [bytes(bundle / loader) for loader in software.loaders.values()]
+        job.follow_raw_calls(self._find_for_raw_call, loaders, self._start_for_raw_call)
         if software.iconv_modules:
             (context.run_dir / ICONV_LINK).symlink_to(f"{bundle}/{COPIES}{software.iconv_modules}")
         if "GCONV_PATH" in software.env:  # an image does not show whether the process has read the list of modules
@@ -267,7 +268,7 @@ class JobSoftware:
                 return _words_of(stand_in)
             case ["exec", key, real, path, name, argv0, cwd, library_path, preload]:
                 start = await self._start(real, path, name, argv0, Caller(cwd, library_path, preload, _rank_of(pid)))
-                if start.is_lasting and self._may_keep("exec"):
+                if key and start.is_lasting and self._may_keep("exec"):
                     draft = self._context.run_dir / _ANSWERS / "draft"
                     draft.write_bytes(os.fsencode(_words_of(start) + "\0"))
                     draft.rename(self._context.run_dir / _ANSWERS / key)
@@ -301,6 +302,15 @@ class JobSoftware:
         except CannotShow as error:
             self._context.fail(str(error))
             return await asyncio.Future[bytes]()  # as in `_answer`, the process waits until it is killed
+
+    async def _start_for_raw_call(self, words: Sequence[bytes], thread: int) -> bytes:
+        assert self._view
+        real, path, *rest = map(os.fsdecode, words)
+        try:
+            return os.fsencode(await self._decide(["exec", "", real, self._view.stable(path), *rest], thread))
+        except CannotShow as error:
+            self._context.fail(str(error))
+            return await asyncio.Future[bytes]()
 
     async def _broadcast_to(self, path: str) -> str | None:
         return await broadcast_to(path, self._job_root, self._job) if self._broadcasts and self._job else None

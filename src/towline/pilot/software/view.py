@@ -8,7 +8,7 @@ import contextlib
 import errno
 import os
 import re
-from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal, Protocol
@@ -61,7 +61,11 @@ class JobFiles(Protocol):
     async def admit_code(self, real: str, shown: str, /) -> None: ...
 
     def follow_raw_calls(
-        self, find: Callable[[bytes, bool, bool, bool], Awaitable[bytes]], own_loaders: Sequence[bytes], /
+        self,
+        find: Callable[[bytes, bool, bool, bool], Awaitable[bytes]],
+        own_loaders: Sequence[bytes],
+        start: Callable[[Sequence[bytes], int], Coroutine[None, None, bytes]],
+        /,
     ) -> None: ...
 
     def show_as_submitted(self, bundle: Path, entries: Mapping[str, Entry], /) -> None: ...

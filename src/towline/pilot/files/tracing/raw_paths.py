@@ -10,9 +10,9 @@ import errno
 import filecmp
 import os
 import re
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from ctypes import c_int
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from towline.pilot.files.errors import Unmapped
 from towline.pilot.files.outside.outside import Outside
@@ -29,6 +29,8 @@ from towline.protocol.software import MACHINES_PATH
 
 # From a path, whether a link at its end is followed, whether it is read, and whether the program is the job's own
 Finder = Callable[[bytes, bool, bool, bool], Awaitable[bytes]]
+# From the words of the question `exec` in software/questions.py, and the thread that asks
+Starter = Callable[[Sequence[bytes], int], Coroutine[None, None, bytes]]
 Admitter = Callable[[str, str], Awaitable[None]]  # `RawCalls.admit`
 
 EXECVE = 59
@@ -44,12 +46,14 @@ class Detour:
     argument: int  # the one that holds the path
     reached: bytes  # by the kernel, from the path as it is
     wanted: bytes
+    needs_start: bool = False  # it executes a brought file, which needs its libraries or its interpreter
 
 
 class RawPaths:
     def __init__(self, replica: Replica, outside: Outside, inputs: OutsideInputs, admit: Admitter) -> None:
         self._replica, self._outside, self._inputs, self._admit = replica, outside, inputs, admit
         self.find: Finder | None = None  # knows what the job has brought, and what it has left behind
+        self.start: Starter | None = None
         self.traced_ranks: dict[int, int | None] = {}  # by the thread of ours that follows the program
 
     @property
@@ -121,9 +125,8 @@ class RawPaths:
             return None
         detour = Detour(where[1], reached, wanted + b"/" * given.endswith(b"/"))
         is_brought = not self._outside.is_inside(wanted) and os.path.isfile(wanted)
-        if number == EXECVE and is_brought and not reads_by_itself(wanted):  # it would start without its libraries
-            await self.check(detour)
-            return None
+        if number == EXECVE and is_brought and not reads_by_itself(wanted):
+            return None if await self._may_stay(detour) else replace(detour, needs_start=True)
         return detour
 
     async def _find(self, path: bytes, follows: bool, reads: bool, own: bool) -> bytes:
@@ -148,8 +151,11 @@ class RawPaths:
         """
         if self._outside.is_inside(detour.wanted):
             raise Unmapped(self._replica.mounts.shown_path(detour.wanted))
-        if not MACHINES_PATH.fullmatch(os.fsdecode(detour.reached)) and not await asyncio.to_thread(_is_alike, detour):
+        if not await self._may_stay(detour):
             raise Unmapped(self._replica.mounts.shown_path(detour.reached))
+
+    async def _may_stay(self, detour: Detour) -> bool:
+        return bool(MACHINES_PATH.fullmatch(os.fsdecode(detour.reached))) or await asyncio.to_thread(_is_alike, detour)
 
 
 def _is_alike(detour: Detour) -> bool:

@@ -18,12 +18,14 @@ import os
 import re
 import signal
 import threading
-from collections.abc import Callable, Container, Sequence
+from collections.abc import Callable, Container, Coroutine, Sequence
+from typing import TypeVar
 
 from towline.host.clock import now_s
 from towline.host.descriptors import pidfd_open
-from towline.pilot.files.errors import Unaimed
+from towline.pilot.files.errors import Unaimed, Unmapped
 from towline.pilot.files.tracing import raw_ids, shown_paths, traced_signals
+from towline.pilot.files.tracing.brought_starts import BroughtStart, program_of
 from towline.pilot.files.tracing.filters import ID_ARGUMENTS, MARK, PATH_CALLS, is_an_action, only_looks
 from towline.pilot.files.tracing.glibc_calls import Part, part_at
 from towline.pilot.files.tracing.raw_paths import EXECVE, Detour, RawPaths, path_given, use_of
@@ -57,6 +59,7 @@ _NOT_YET_MADE = -errno.ENOSYS  # the result register, at the stop before a call
 _TO_BE_MADE_AGAIN = -512  # ERESTARTSYS
 _ARGUMENTS = ("rdi", "rsi", "rdx", "r10", "r8", "r9")
 _LOOK_AGAIN_S = 0.1
+_Answer = TypeVar("_Answer")
 
 _ptrace = ctypes.CDLL(None).ptrace
 _ptrace.argtypes, _ptrace.restype = [ctypes.c_long] * 4, ctypes.c_long
@@ -194,6 +197,7 @@ class _Family:
         self._leaving: set[int] = set()  # threads that are loading the shim, and have no shield yet
         self._with_parking_stack: set[int] = set()  # threads whose alternate signal stack is the shim's
         self._pages: dict[int, int] = {}  # by thread
+        self._room_bytes: dict[int, int] = {}  # in those pages
         self._after_call: dict[int, Callable[[_Registers], None]] = {}  # puts back what was changed for it
 
     def follow(self, thread: int, attached: concurrent.futures.Future[bool]) -> None:
@@ -216,6 +220,7 @@ class _Family:
 
     def _forget(self, thread: int) -> None:
         self._pages.pop(thread, None)
+        self._room_bytes.pop(thread, None)
         self._after_call.pop(thread, None)
         self._to_unignore.pop(thread, None)
         self._leaving.discard(thread)
@@ -317,12 +322,14 @@ class _Family:
                 _set_arguments(registers, (fd, fcntl.F_DUPFD_CLOEXEC if closes else fcntl.F_DUPFD, 0, 0, 0, 0))
                 registers.number = _FCNTL
             elif detour := self._to_nodes_own(thread, registers.number, arguments) or self._ask(
-                thread, registers.rip, registers.number, arguments
+                thread, self._paths.detour(thread, registers.rip, registers.number, arguments)
             ):
+                if detour.needs_start:
+                    return self._start_brought(thread, registers, detour)
                 if thread not in self._pages:
                     return self._map_page(thread, registers, before)
                 # A script keeps the path by which it was started, and may move.
-                is_kept = before.number == EXECVE and os.path.exists(f"/proc/{thread}/fd/800/.board")
+                is_kept = before.number == EXECVE and _has_stable_paths(thread)
                 wanted = self._paths.mounts.stable(detour.wanted) if is_kept else detour.wanted
                 self._replace(thread, registers, {detour.argument: wanted})
         except Exception as error:
@@ -338,6 +345,20 @@ class _Family:
             _set_arguments(after, arguments)
 
         self._after_call[thread] = put_back
+
+    def _start_brought(self, thread: int, registers: _Registers, detour: Detour) -> None:
+        if not (self._paths.start and _has_stable_paths(thread)):
+            raise Unmapped(self._paths.mounts.shown_path(detour.reached))
+        start = BroughtStart(thread, arguments := _arguments_in(registers))
+        if answer := self._ask(thread, self._paths.start(start.question(detour.wanted), thread)):
+            content, changed = start.laid_out(answer, self._pages.get(thread, 0))
+            if len(content) > self._room_bytes.get(thread, 0):
+                room_bytes = len(content) + _PATHS_BYTES
+                return self._map_page(thread, registers, _Registers.from_buffer_copy(registers), room_bytes)
+            with open(f"/proc/{thread}/mem", "wb", buffering=0) as memory:
+                os.pwrite(memory.fileno(), content, self._pages[thread])
+            _set_arguments(registers, [*changed, *arguments[len(changed) :]])
+            self._after_call[thread] = lambda after: _set_arguments(after, arguments)
 
     def _replace(self, thread: int, registers: _Registers, paths: dict[int, bytes]) -> None:
         """Points arguments, by their index, to other paths."""
@@ -404,7 +425,7 @@ class _Family:
                 return Detour(where[1], path, copy)
         return None
 
-    def _map_page(self, thread: int, registers: _Registers, before: _Registers) -> None:
+    def _map_page(self, thread: int, registers: _Registers, before: _Registers, room_bytes: int = _PATHS_BYTES) -> None:
         """Has the thread map pages for paths, and then repeat its call.
 
         A Go program's stack has no room for a path.
@@ -414,20 +435,20 @@ class _Family:
             page = after.rax
             _repeat_call(after, before)
             if page > 0:
-                self._pages[thread] = page
+                self._pages[thread], self._room_bytes[thread] = page, room_bytes
             else:
                 after.rax, after.rip = page, before.rip
 
         flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS
-        _set_arguments(registers, (0, _PATHS_BYTES, mmap.PROT_READ | mmap.PROT_WRITE, flags, -1, 0))
+        _set_arguments(registers, (0, room_bytes, mmap.PROT_READ | mmap.PROT_WRITE, flags, -1, 0))
         registers.number, self._after_call[thread] = _MMAP, repeat_call
 
-    def _ask(self, thread: int, address: int, number: int, arguments: Sequence[int]) -> Detour | None:
+    def _ask(self, thread: int, question: Coroutine[None, None, _Answer]) -> _Answer | None:
         """Asks the event loop.
 
         The wait ends if the process is killed, since its parent cannot reap it before we have.
         """
-        question, registers = self._paths.detour(thread, address, number, arguments), _Registers()
+        registers = _Registers()
         answer = asyncio.run_coroutine_threadsafe(question, self._loop)
         while not concurrent.futures.wait([answer], _LOOK_AGAIN_S).done:
             if _ptrace(_GET_REGISTERS, thread, 0, ctypes.addressof(registers)):
@@ -463,7 +484,11 @@ def _set_arguments(registers: _Registers, values: Sequence[int]) -> None:
         setattr(registers, name, value)
 
 
+def _has_stable_paths(thread: int) -> bool:
+    return os.path.exists(f"/proc/{thread}/fd/800/.board")
+
+
 def _loads_the_shim(thread: int) -> bool:
     with contextlib.suppress(OSError), open(f"/proc/{thread}/environ", "rb") as variables:
-        return b"libtowline-files.so" in variables.read() and not reads_by_itself(b"/proc/%d/exe" % thread)
+        return b"libtowline-files.so" in variables.read() and not reads_by_itself(program_of(thread))
     return False
