@@ -13,7 +13,8 @@ from tests.support.command import shared_home  # noqa: F401
 
 FILES = (
     "mkdir in; echo 1 >in/a; echo 1 >in/z; echo 1 >case.1; touch GO_ON; echo 0 >era.0; echo 1 >era.1;"
-    " ln -s era.0 forcing; ln -s forcing chained; ln -s m1 current; mkdir -p deep/2001; echo 1 >deep/2001/a"
+    " ln -s era.0 forcing; ln -s forcing chained; ln -s m1 current; mkdir -p deep/2001; echo 1 >deep/2001/a;"
+    " echo 'cat in/*' >gather"
 )
 
 
@@ -29,6 +30,7 @@ FILES = (
         ("find in -type f | sort | xargs cat", "echo 2 >in/b", "/in/b", True),
         ("find deep -type f -exec cat {} +", "echo 2 >deep/2001/b", "/deep/2001/b", True),
         ("find deep -type f -exec cat {} +", "mkdir deep/2002; echo 2 >deep/2002/a", "/deep/2002", True),
+        ("sh gather", "echo 2 >in/b", "/in/b", False),
         ("test -e GO_ON", "rm GO_ON", "/GO_ON", False),
         ("test -r GO_ON", "rm GO_ON", "/GO_ON", True),
         ("ls | sort; test -e GO_ON", "rm GO_ON", "/GO_ON", True),

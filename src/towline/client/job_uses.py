@@ -76,7 +76,7 @@ class JobUses:
         """The job's own, and the small texts among its inputs that it has read, and that may be called from there."""
         assert self.job.inputs
         content = StoredContent([session.store.reader(self.job.inputs.sites)])
-        texts = [os.fsdecode(self._sights.script)]
+        texts, files = [os.fsdecode(self._sights.script)], list[str]()
         read = ((os.fsdecode(path), self.before.entries[path]) for path in self._by_path(self.output.reads))
         small = {path: each for path, each in read if isinstance(each, File) and each.size_bytes <= _MOST_SCRIPT_BYTES}
         for text in texts:  # which grow meanwhile
@@ -84,7 +84,8 @@ class JobUses:
             for path in [path for path in small if os.path.basename(path) in names or path.endswith((".sh", ".py"))]:
                 if len(texts) <= _MOST_SCRIPTS:
                     texts.append(await _text_of(content, small.pop(path)))
-        self.scripts = NameUses(texts)
+                    files.append(os.path.basename(path))
+        self.scripts = NameUses(texts, files)
 
     @property
     def _sights(self) -> Sights:
