@@ -248,3 +248,14 @@ def test_a_template_is_filled_under_all_its_names(lab, client, submit, inputs, i
     lab.towline("fetch", job, ".", cwd=inputs)
     assert (inputs / "link").is_symlink() and (inputs / "second").samefile(inputs / "first")
     assert (inputs / "link").read_text() + (inputs / "first").read_text() == "target{member}\nfirst{member}\n"
+
+
+def test_a_template_outside_is_filled_under_each_link_to_it(client, submit, inputs, tmp_path):
+    (tmp_path / "common").write_text("{member}\n"), (tmp_path / "other").mkdir()
+    (tmp_path / "other" / "common").write_text("namesake\n"), (inputs / "d").symlink_to("../other/common")
+    (
+        (inputs / "a").symlink_to("../common"),
+        (inputs / "b").symlink_to(tmp_path / "common"),
+        (inputs / "c").symlink_to("b"),
+    )
+    assert printed(client, submit("cat a b c d", "--array", "7", "--template=a")).split() == [*"777", "namesake"]

@@ -215,14 +215,25 @@ class _Scan:
             self.entries.append(Symlink(path, text, mtime_of(status)))
 
 
+def _links_to(target: bytes, text: bytes, scanned: Scanned) -> list[bytes]:
+    """Those that end in its name, or as `text` does. A link to one of these follows it anyway."""
+    ends = (os.path.basename(target), os.path.basename(text))
+    alike = (real for real, each in scanned.inside.items() if each.text.endswith(ends))
+    return [real for real in alike if os.path.realpath(real) == target]
+
+
 def _under_real_names(filled: Filled, scanned: Scanned) -> Filled:
-    """A template that is filled in its own place is so under each name that it has in the directory. Links stay."""
+    """A template that is filled in its own place is so under each name that it has in the directory.
+
+    Links stay, unless the file lies outside: each then becomes a filled copy.
+    """
     top, placed = scanned.paths.directory + b"/", dict[bytes, tuple[Path, bytes]]()
     for path, (template, text) in filled.items():
         names, own = [], scanned.inside.get(top + path)
         if own and (own.text or own.status.st_nlink > 1) and os.path.realpath(top + path) == bytes(template.resolve()):
             status = template.stat()
             names = [real[len(top) :] for real, each in scanned.inside.items() if os.path.samestat(each.status, status)]
+            names = names or [real[len(top) :] for real in _links_to(bytes(template.resolve()), own.text, scanned)]
         others = (name for name in names if name == path or name not in filled)
         placed |= dict.fromkeys([*others] or [path], (template, text))
     return placed
