@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import sys
 
 import pytest
 
@@ -298,3 +299,25 @@ def test_so_is_one_that_a_library_reads_or_whose_name_is_computed(tmp_path, comm
     text = f"export PYTHONPATH=~/lib OUT=more; {command} && OUT=less"
     expected = ("refused", "less") if is_refused else ("more", "more")
     assert both(tmp_path, text, "export MODE=$1", {"MODE": "fast"}) == expected
+
+
+@pytest.mark.parametrize(
+    ("command", "name", "is_refused"),
+    [
+        ("which ls", "PROGRAM", False),
+        ("ldd /bin/ls", "file", False),
+        (f"{sys.executable} -m pip completion --bash", "NAME", False),
+        ("python3 -c 'import copies'", "MODE", False),
+        ("python3 -c 'import looks'", "MODE", True),
+    ],
+)
+def test_installed_code_counts_only_for_what_it_is_seen_to_read(tmp_path, command, name, is_refused):
+    (installed := tmp_path / "site-packages").mkdir()
+    (installed / "sitecustomize.py").write_text("import sys; sys.key = 'EDOM'[::-1]")
+    (installed / "looks.py").write_text("import os, sys; os.environ.get(sys.key)")
+    (installed / "copies.py").write_text(
+        "import os; dict(os.environ), [*os.environ.items()]\ndef unused(): return os.environ['MODE']"
+    )
+    text = f"export PYTHONPATH=~/site-packages OUT=usual; MODE=1 {command}"
+    ours, _ = both(tmp_path, text, f"export {name}=$1", {name: "fast"})
+    assert ours == ("refused" if is_refused else "usual")

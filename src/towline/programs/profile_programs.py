@@ -26,10 +26,14 @@ _LOOKUP = re.compile(r"""(?i)\b(?:(?:get)?env|environ(?:\.get)?)(?: *[(\[{] *["'
 _STRING = re.compile(rb"(?<!\w)([A-Za-z_]\w{1,80}+)\0")
 _OF_ANY_BINARY = re.compile(r"TMPDIR|TE?MP|TZ|LANG|LC_\w+|OMP_\w+")  # its runtime library names these
 _OF_ANY_PROGRAM = re.compile(rf"{_OF_ANY_BINARY.pattern}|HOME|USER|PWD|TERM|COLUMNS|LINES|(PYTHON|PERL|LUA_|TCL)\w*")
-_NO_LIBRARY = re.compile(r"/(proc|sys|dev)/.*|.*/lib(64)?/python3[\d.]*/(?!site-packages|dist-packages).*")
+_NOT_THE_USERS = re.compile(
+    r"/(proc|sys|dev|etc|opt|nix|snap|(usr/)?(s?bin|lib\w*)|usr/(local|share))/.*"
+    r"|.*/(lib(64)?/(python|perl|ruby|R|tcl)[\d.]*|(site|dist)-packages|node_modules|gems)/.*"
+)
 _COMPUTED_LOOKUP = re.compile(r"""(?i)\b(?:getenv|environ(?:\.get)?) *[(\[] *(?!["']\w+["'] *[]),])|\bENV[{\[]"?\$""")
 _IN_SHELL = re.compile(r"#!.*\b(ba|da|k|z|t?c)?sh\b")
 _SET_OUTRIGHT = re.compile(r"\b(\w+)=(?![^\n;]*\b\1\b)")
+_SET_BY_A_COMMAND = re.compile(r"\b(?:for +(\w+)|(?:read|local|getopts +\S+)((?: +[\w-]+)+))")
 _MOST_BYTES = 64 << 20
 
 
@@ -60,22 +64,23 @@ def read_by_programs(shell: str, reads: Reads, env: Mapping[str, str], assigned:
 
 
 def read_by_libraries(shell: str, start: Mapping[str, str], assigned: Collection[str]) -> set[str]:
-    """Those of the `assigned` that its programs look up as it runs, or that the code which they load then does."""
+    """Those of the `assigned` that its programs look up as it runs, or that the user's own libraries do."""
     uses = [use for use in uses_in_login(shell, start) if not any(map(_TOOL.fullmatch, use.command))]
     names = {use.variable for use in uses}
-    for path in {use.file for use in uses if os.path.isfile(use.file) and not _NO_LIBRARY.fullmatch(use.file)}:
+    for path in {use.file for use in uses if os.path.isfile(use.file) and not _NOT_THE_USERS.fullmatch(use.file)}:
         with contextlib.suppress(OSError):
             if "\0" not in (text := read_script(Path(path))):
-                names.update(_named_in(text, assigned))
+                names.update(_named_in(path, text, assigned))
     return {name for name in assigned if name in names and not _OF_ANY_PROGRAM.fullmatch(name)}
 
 
-def _named_in(library: str, assigned: Collection[str]) -> Iterator[str]:
-    """Where it computes a name, any counts that its strings can make up."""
+def _named_in(path: str, library: str, assigned: Collection[str]) -> Iterator[str]:
+    """Where it computes a name, any counts that its strings can make up. Python's lookups are seen instead."""
     yield from _LOOKUP.findall(code := _COMMENT.sub("", library))
     if _IN_SHELL.match(library):
-        yield from set(_VARIABLE.findall(code)) - set(_SET_OUTRIGHT.findall(code))
-    elif _COMPUTED_LOOKUP.search(code):
+        own = " ".join([*_SET_OUTRIGHT.findall(code), *map("".join, _SET_BY_A_COMMAND.findall(code))])
+        yield from set(_VARIABLE.findall(code)).difference(own.split())
+    elif _COMPUTED_LOOKUP.search(code) and not path.endswith(".py"):
         parts = set(re.findall(r"[A-Z\d]+", " ".join(re.findall(r"""["']([\w{}%$]+)["']""", code)).upper()))
         yield from (name for name in assigned if parts.issuperset(name.split("_")))
 
