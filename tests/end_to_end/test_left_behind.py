@@ -164,6 +164,15 @@ def test_a_static_tool_is_shown_the_submitters_paths_and_can_use_them(run, top):
     assert run("--bring", top / "data", "--", "sh", "go") == wanted
 
 
+def test_a_static_tool_finds_the_brought_folder_that_it_was_shown_and_may_not_change_it(run, top):
+    write(top, {"data/sub/table": "2\n"})
+    shutil.copy(shutil.which("busybox"), top / "in")
+    tool = "--bring", top / "data", "--", "sh", "-c", f'b=$PWD/busybox; cd {top}/data/sub; $b sh -c "$0"'
+    assert run(*tool, "mkdir -p $(pwd -P) && cat table") == "2\n"
+    for change in ("mkdir", "echo >"):
+        assert f"tried to change {top}/data/sub/new" in run(*tool, f"{change} $(pwd -P)/new; true", fails=True)
+
+
 def test_a_static_launcher_starts_the_brought_program_and_script_beside_it(run, top):
     """The program needs a brought library, and writes a file, which it could not while it was traced."""
     sources = {

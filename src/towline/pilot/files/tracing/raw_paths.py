@@ -21,6 +21,7 @@ from towline.pilot.files.replica.mounts import Mounts
 from towline.pilot.files.replica.replica import Replica
 from towline.pilot.files.tracing.filters import LOOKS, PATH_CALLS, PathArguments
 from towline.pilot.files.tracing.glibc_calls import Part, part_at
+from towline.pilot.files.tracing.shown_copies import ShownCopies
 from towline.pilot.files.tracing.unobserved import reads_by_itself
 from towline.pilot.process import procfs
 from towline.pilot.process.node_objects import SHARED_MEMORY_DIR, name_in_memory
@@ -33,7 +34,7 @@ Finder = Callable[[bytes, bool, bool, bool], Awaitable[bytes]]
 Starter = Callable[[Sequence[bytes], int], Coroutine[None, None, bytes]]
 Admitter = Callable[[str, str], Awaitable[None]]  # `RawCalls.admit`
 
-EXECVE = 59
+EXECVE, OPENS = 59, (2, 257)
 
 _AT_CWD, _AT_SYMLINK_NOFOLLOW, _PATH_BYTES, _MOST_LINKS = -100, 0x100, 4096, 40
 _NEVER_FOLLOW = (6, 89, 267)  # lstat, readlink and readlinkat
@@ -54,6 +55,7 @@ class RawPaths:
         self._replica, self._outside, self._inputs, self._admit = replica, outside, inputs, admit
         self.find: Finder | None = None  # knows what the job has brought, and what it has left behind
         self.start: Starter | None = None
+        self._shown_copies = ShownCopies()
         self.traced_ranks: dict[int, int | None] = {}  # by the thread of ours that follows the program
 
     @property
@@ -69,7 +71,16 @@ class RawPaths:
         """For a path that the kernel returns. The top of the files keeps its name, or /dev/fd/800 would loop."""
         if self.mounts.paths and self._outside.is_inside(returned + b"/"):
             return self.mounts.shown_path(returned) or b"/"
-        return self._outside.as_submitted(returned)
+        if (shown := self._outside.as_submitted(returned)) != returned:
+            self._shown_copies.note(shown, returned)
+        return shown
+
+    def real_name(self, shown: bytes) -> bytes | None:
+        """Where a call that neither opens nor looks should take an absolute path. None if that is right as it is."""
+        return self.mounts.real_name(shown) or self._in_shown_copy(shown)
+
+    def _in_shown_copy(self, shown: bytes) -> bytes | None:
+        return None if self._outside.is_named(shown) else self._shown_copies.place_of(shown)
 
     def rank_of(self, thread: int) -> int | None:
         """A static program may have cleared the variable that tells it, for itself or for a child."""
@@ -121,7 +132,11 @@ class RawPaths:
         if reads and os.path.isfile(wanted) and self._outside.is_compared(real := os.path.realpath(wanted)):
             with contextlib.suppress(OSError):
                 await self._inputs.on_opened(real, given)
-        if resolve(thread, wanted, follows) == reached or not (os.path.lexists(wanted) or os.path.lexists(reached)):
+        if not (os.path.lexists(wanted) or os.path.lexists(reached)):
+            creates = number in OPENS and arguments[where[1] + 1] & os.O_CREAT
+            copy = self._in_shown_copy(reached) if creates else None  # the guard then finds a change to brought files
+            return Detour(where[1], reached, copy) if copy else None
+        if resolve(thread, wanted, follows) == reached:
             return None
         detour = Detour(where[1], reached, wanted + b"/" * given.endswith(b"/"))
         is_brought = not self._outside.is_inside(wanted) and os.path.isfile(wanted)

@@ -14,7 +14,7 @@ from collections.abc import Callable, Sequence
 from towline.pilot.files.replica.mounts import COPY, Mounts
 from towline.pilot.files.tracing.filters import NEED_NAMES, PATH_CALLS, Call
 from towline.pilot.files.tracing.glibc_calls import Part, examine
-from towline.pilot.files.tracing.raw_paths import path_given, resolve, text_at
+from towline.pilot.files.tracing.raw_paths import RawPaths, path_given, resolve, text_at
 from towline.pilot.files.tracing.unobserved import interpreter_of
 from towline.pilot.process import procfs
 from towline.store.paged.names import SHOWN_ROOT
@@ -89,12 +89,12 @@ def _is_loader(path: bytes) -> bool:
     return examine(os.path.realpath(path))[0] is Part.LOADER
 
 
-def places_on_disk(thread: int, indexes: Sequence[int], arguments: Sequence[int], mounts: Mounts) -> dict[int, bytes]:
-    """By argument, where the absolute paths lie that are in a mount, or on a way to one that the node lacks."""
+def places_on_disk(thread: int, indexes: Sequence[int], arguments: Sequence[int], paths: RawPaths) -> dict[int, bytes]:
+    """By argument, where the absolute paths lie that are in a mount or a brought folder, or on the way to one."""
     places = {}
     for index in indexes:
         with contextlib.suppress(OSError):  # the call is about to fail by itself
-            if (path := text_at(thread, arguments[index])).startswith(b"/") and (real := mounts.real_name(path)):
+            if (path := text_at(thread, arguments[index])).startswith(b"/") and (real := paths.real_name(path)):
                 places[index] = real
     return places
 

@@ -28,7 +28,7 @@ from towline.pilot.files.tracing import raw_ids, shown_paths, traced_signals
 from towline.pilot.files.tracing.brought_starts import BroughtStart, program_of
 from towline.pilot.files.tracing.filters import ID_ARGUMENTS, MARK, PATH_CALLS, is_an_action, only_looks
 from towline.pilot.files.tracing.glibc_calls import Part, part_at
-from towline.pilot.files.tracing.raw_paths import EXECVE, Detour, RawPaths, path_given, use_of
+from towline.pilot.files.tracing.raw_paths import EXECVE, OPENS, Detour, RawPaths, path_given, use_of
 from towline.pilot.files.tracing.traced_owner import TracedOwner
 from towline.pilot.files.tracing.unobserved import reads_by_itself
 from towline.pilot.process import job_input, layout, procfs
@@ -51,7 +51,7 @@ _OPTIONS = _MARK_CALLS | 0x1E  # follow fork, vfork and clone; stop after exec
 _AT_CALL, _AFTER_EXEC, _GROUP_STOP = signal.SIGTRAP | 0x80, 4, 128
 _OWN_TRACEES = 0x40000000 | 0x20000000  # __WALL and __WNOTHREAD
 _MMAP, _GETPID, _SIGALTSTACK, _SYSCALL_BYTES = 9, 39, 131, 2
-_SIGACTION, _KILL, _FCNTL, _PIDFD_SEND_SIGNAL, _OPENS = 13, 62, 72, 424, (2, 257)
+_SIGACTION, _KILL, _FCNTL, _PIDFD_SEND_SIGNAL = 13, 62, 72, 424
 _SIGNAL_AT = {_KILL: 1, 200: 1, 234: 2}  # by call: also tkill and tgkill
 _STARTS = (56, 57, 58, EXECVE, 435)  # clone, fork, vfork and clone3
 _PATHS_BYTES = 2 * mmap.PAGESIZE  # a call takes at most two
@@ -371,7 +371,7 @@ class _Family:
     def _lead(self, thread: int, registers: _Registers, indexes: Sequence[int]) -> None:
         """For the paths in these arguments, which need only be led into the mounts."""
         arguments = _arguments_in(registers)
-        places = shown_paths.places_on_disk(thread, indexes, arguments, self._paths.mounts)
+        places = shown_paths.places_on_disk(thread, indexes, arguments, self._paths)
         if places and thread not in self._pages:
             return self._map_page(thread, registers, _Registers.from_buffer_copy(registers))
         if self._owner and (changed := self._owner.host_arguments(registers.number, arguments)):
@@ -463,7 +463,7 @@ def _repeat_call(after: _Registers, before: _Registers) -> None:
 
 
 def _job_input_opened(thread: int, number: int, arguments: Sequence[int]) -> int | None:
-    if number in _OPENS:
+    if number in OPENS:
         with contextlib.suppress(OSError):  # the call is about to fail by itself
             where = PATH_CALLS[number]
             return job_input.descriptor_named(thread, path_given(thread, where, arguments), arguments[where[1] + 1])
