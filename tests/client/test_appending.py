@@ -8,6 +8,7 @@ import pytest
 from tests.client.played import files_in, played, shell
 from tests.client.test_fetching_at_random import killed_at
 from towline.client.fetching import commit, record
+from towline.client.fetching.ledger import Lines, Table
 from towline.protocol.base import Refusal
 
 
@@ -301,3 +302,10 @@ async def test_a_rerun_takes_back_what_only_its_first_try_changed(top, script, u
     for _ in range(2):
         await second.fetch(rerun_of={second.name: ["1"]})
         assert files_in(top / "run") == {"state": user or "sound", "out": "2"}
+
+
+def test_another_deployments_job_of_the_same_id_and_inputs_is_no_kin():
+    table = Table(jobs={"1 5.0 inputs": Lines(14), "3 7.0 inputs": Lines(9, branched_from="2")})
+    assert table.lines_of_kin("1 6.0 inputs", "") is None
+    kin = [("4 8.0 inputs", "1"), ("4 8.0 inputs", "2"), ("2 6.0 inputs", "")]
+    assert [table.lines_of_kin(*each).end for each in kin] == [14, 9, 9]

@@ -54,12 +54,12 @@ class Table(msgspec.Struct, array_like=True):
 
     def lines_of_kin(self, job: str, branched_from: str) -> Lines | None:
         """What may be here of a job's lines, as those of its parent, its branches or its parent's other branches."""
-        line, inputs = {job.partition(" ")[0], branched_from} - {""}, job.split()[-1]
+        parents, inputs = {job.partition(" ")[0], branched_from} - {""}, job.split()[-1]
         kin = [
             lines
             for other, lines in self.jobs.items()
             if other != job and other.split()[-1] == inputs and lines.only_below is None
-            if not line.isdisjoint([other.partition(" ")[0], lines.branched_from])
+            if lines.branched_from in parents or other.partition(" ")[0] == branched_from
         ]
         most = max(kin, key=lambda lines: lines.end, default=None)
         return most and Lines(VOID if most.pending else most.end, list(most.pieces))
