@@ -117,3 +117,38 @@ def test_a_library_that_is_needed_by_its_path_is_the_jobs_and_keeps_its_place_am
     subprocess.run(["tar", "czf", "built.tgz", "--remove-files", *needs], cwd=work, check=True)
     lines = ["tar xf built.tgz", "cp new.so lib/libgrid.so", *(f"./{name}" for name in needs)]
     assert compare(*lines, "rm lib/libgrid.so", "./first || echo $?") == ["2", "4", "2", "3", "127"]
+
+
+def test_a_library_that_is_needed_by_its_path_has_its_symbols_versions(compare, work):
+    (work / "old").write_text("GRID_LEVELS_1.0 { global: *; };")
+    (work / "new").write_text("GRID_LEVELS_1.0 { local: none; }; GRID_LEVELS_2.0 { global: *; };")
+    (work / "run").mkdir()
+    for number, build in enumerate(("old", "new"), 1):
+        source = f"int levels(void) {{ return {number}; }}"
+        compile_c(work, grid := work / "lib/libgrid.so", source, "-shared", f"-Wl,--version-script={build}")
+        compile_c(work / "run", "relative", MODEL, "../lib/libgrid.so")
+        compile_c(work / "run", "absolute", MODEL, grid)
+        compile_c(work / "run", "libplug.so", PLUG_IN, "-shared", "-fPIC", grid)
+        built = ["run/relative", "run/absolute", "run/libplug.so", "lib/libgrid.so"]
+        subprocess.run(["tar", "czf", f"{build}.tgz", "--remove-files", *built], cwd=work, check=True)
+    uses = "(cd run; ./relative; ./absolute; ../host ./lib%s.so) 2>&1"
+    assert compare("tar xf old.tgz", uses, "tar xf new.tgz", uses) == ["1", "1", "21", "2", "2", "42"]
+
+
+@pytest.mark.parametrize("work", ["in"], indirect=True)
+@pytest.mark.parametrize("tags", ["--enable-new-dtags", "--disable-new-dtags"])
+def test_a_library_has_the_folder_of_the_link_to_it_for_its_origin(compare, work, tags):
+    (installed := work.parent / "lib").mkdir()
+    for folder, number in ((installed, 1), (work / "lib", 5)):
+        compile_c(folder, "libbase.so", f"int base(void) {{ return {number}; }}", "-shared")
+    for name, number in (("lib/libgrid.so", 1), ("new.so", 2)):
+        source = f"int base(void);\nint levels(void) {{ return {number} * base(); }}\n{PLUG_IN}"
+        compile_c(work, name, source, "-shared", "-fPIC", f"-L{installed}", "-lbase", f"-Wl,{tags},-rpath,$ORIGIN")
+    (installed / "libgrid.so").symlink_to(work / "lib/libgrid.so")
+    (installed / "libplug.so").symlink_to(work / "lib/libgrid.so")
+    for name in ("model", "../model"):
+        compile_c(work, name, MODEL, f"-L{installed}", "-lgrid", f"-Wl,-rpath,{installed}")
+    compile_c(work, "../plain", MODEL, work.parent / "other.so")
+    uses = ["$top/model", "./model", "LD_PRELOAD=$top/lib/libgrid.so $top/plain", "./host $top/lib/lib%s.so"]
+    printed = compare('top=$(dirname "$PWD")', *uses, "cp new.so lib/libgrid.so", *uses)
+    assert printed == ["1", "1", "1", "21", "2", "2", "2", "42"]

@@ -29,6 +29,8 @@ _LEVELS = {
 
 _HEADER, _SEGMENT, _TAG = struct.Struct("<4xB11xHH12xQ14xHH"), struct.Struct("<IIQQ8xQ"), struct.Struct("<qQ")
 _SECTIONS, _SECTION = struct.Struct("<40xQ10xHH"), struct.Struct("<8xQ8xQQ")
+VERSION_DEFINITION, VERSION_NAME = struct.Struct("<4H3I"), struct.Struct("<2I")
+DT_VERDEF = 0x6FFFFFFC
 _CLASS_64, _ET_DYN, _PF_X, _SHF_EXECINSTR = 2, 3, 1, 4
 _PT_LOAD, _PT_DYNAMIC, _PT_INTERP = 1, 2, 3
 _DT_NEEDED, _DT_STRTAB, _DT_RPATH, _DT_RUNPATH, _DT_FLAGS_1, _DF_1_PIE = 1, 5, 15, 29, 0x6FFFFFFB, 0x8000000
@@ -61,6 +63,11 @@ class Linkage:
     opens_libraries: bool = False  # it calls dlopen
     soname: str = ""
     glibc_release: int = 0  # N of the newest GLIBC_2.N among its symbols' versions
+    versions: tuple[str, ...] = ()  # those that it defines
+
+    @property
+    def uses_origin(self) -> bool:
+        return any(map(_ORIGIN.search, (*self.rpath, *self.runpath)))
 
     @property
     def has_fixed_rpath(self) -> bool:
@@ -187,13 +194,7 @@ def parse_linkage(data: mmap.mmap | bytes) -> Linkage:
             tags.setdefault(tag, []).append(value)
     if _DT_STRTAB not in tags:
         return Linkage(machine, loader)
-    address = tags[_DT_STRTAB][0]
-    places = [
-        each.offset + address - each.address
-        for each in segments
-        if each.kind == _PT_LOAD and 0 <= address - each.address < each.size_bytes
-    ]
-    if not places:
+    if not (places := _offsets_of(tags[_DT_STRTAB][0], segments)):
         raise ValueError("its table of names lies in no segment")
 
     def texts(tag: int) -> list[str]:
@@ -207,4 +208,25 @@ def parse_linkage(data: mmap.mmap | bytes) -> Linkage:
     opens = any(data.find(name, places[0], end) >= 0 for name in (b"dlopen\0", b"dlmopen\0"))
     needed, soname = tuple(texts(_DT_NEEDED)), "".join(texts(_DT_SONAME))
     release = max(map(int, _GLIBC_VERSION.findall(data, places[0], end)), default=0)
-    return Linkage(machine, loader, is_library, needed, () if runpath else rpath, runpath, opens, soname, release)
+    tables = (at for address in tags.get(DT_VERDEF, ()) for at in _offsets_of(address, segments))
+    versions = tuple(text_at(places[0] + name) for at in tables for name in _version_names(data, at))
+    rpath = () if runpath else rpath
+    return Linkage(machine, loader, is_library, needed, rpath, runpath, opens, soname, release, versions)
+
+
+def _offsets_of(address: int, segments: Sequence[Segment]) -> list[int]:
+    return [
+        each.offset + address - each.address
+        for each in segments
+        if each.kind == _PT_LOAD and 0 <= address - each.address < each.size_bytes
+    ]
+
+
+def _version_names(data: mmap.mmap | bytes, at: int) -> Iterator[int]:
+    """Their offsets in the table of names."""
+    while True:
+        *_, to_name, to_next = VERSION_DEFINITION.unpack_from(data, at)
+        yield VERSION_NAME.unpack_from(data, at + to_name)[0]
+        if not to_next:
+            return
+        at += to_next

@@ -53,6 +53,8 @@ class Search:
     order: list[str] = field(default_factory=list)  # all needs, as the loader comes to them
     # Names that the loader would seek by a path that holds another thing for the job than on this node.
     astray: set[str] = field(default_factory=set)
+    # The job's libraries that were found by a link outside, whose folder is their $ORIGIN. The loader gets their files.
+    displaced: list[Library] = field(default_factory=list)
     # Libraries that Towline supplies or imposes, whatever a run path says.
     replaced: set[str] = field(default_factory=set)
     looked_in_job: bool = False  # the search looked in the job's directory or in /dev/shm, so its result may change
@@ -128,7 +130,7 @@ class Search:
     async def _is_up_to_job(self, name: str, user: Loaded) -> bool:
         """Whether a folder of the job's, in which the loader seeks a need of a site's library, has or has had it."""
         folders = [] if "/" in name else user.search_path(self.library_path)
-        paths = (self._past_links(os.path.join(self.cwd, folder, name)) for folder in folders)
+        paths = [await self._past_links(os.path.join(self.cwd, folder, name)) for folder in folders]
         for path in filter(self.view.is_jobs, paths):
             self.looked_in_job = True
             await self.view.expect_look(found := self.view.peek(path, own=self.own)[0])
@@ -136,14 +138,41 @@ class Search:
                 return True
         return False
 
-    def _past_links(self, path: str) -> str:
-        """As `View.past_nodes_links`, but a folder is walked only once."""
-        if os.path.islink(path):
-            return self.view.past_nodes_links(path)
+    async def _past_links(self, path: str) -> str:
+        """As `View.past_nodes_links`. A link to a file that the job has not changed stays, as the library's origin."""
+        if not self._is_link_outside(path):
+            return self._past_folders_links(path)
+        if (target := self.view.past_nodes_links(path)) == path:
+            return path
+        self.looked_in_job = True
+        await self._note_tried(target)
+        return path if await self.view.is_same_on_node(path, self.view.peek(target, own=self.own)[0]) else target
+
+    def _past_folders_links(self, path: str) -> str:
         folder, name = os.path.split(path)
         if folder not in self._folders:
             self._folders[folder] = self.view.past_nodes_links(folder)
         return path if self._folders[folder] == folder else os.path.join(self._folders[folder], name)
+
+    def _is_link_outside(self, path: str) -> bool:
+        return os.path.islink(path) and not self.view.is_jobs(self._past_folders_links(path))
+
+    def _with_origin(self, library: Library, sought: str) -> Library:
+        """The loader takes a library's $ORIGIN from the path by which it was sought, with no link resolved."""
+        if library.found.where != "job" or not library.loaded.linkage.uses_origin:
+            return library
+        if self.view.left_behind.is_surveyed or not self._is_link_outside(sought):
+            return library
+        loaded = dataclasses.replace(library.loaded, path=sought)
+        self.displaced.append(dataclasses.replace(library, loaded=loaded, is_beside_its_user=False))
+        return self.displaced[-1]
+
+    def _leads_to(self, name: str, library: Library) -> bool:
+        """Whether the relative path does so on this node's disk too, where `..` may leave the job's directory."""
+        cwd = self.view.peek(self.cwd, own=self.own)[0]
+        with contextlib.suppress(OSError):
+            return cwd.where != "bundle" and os.path.samefile(os.path.join(cwd.real, name), library.found.real)
+        return False
 
     def _at_site(self, name: str, user: Loaded) -> Found | None:
         directories = [""] if "/" in name else user.search_path(self.library_path)
@@ -163,14 +192,16 @@ class Search:
     async def find(self, name: str, user: Loaded) -> Library | None:
         """Finds one library for `user`. Returns None to leave the search to the loader. Raises NotBrought."""
         if "/" in name:
-            path = self._past_links(os.path.join(self.cwd, name.replace("$ORIGIN", os.path.dirname(user.path))))
+            sought = os.path.join(self.cwd, name.replace("$ORIGIN", os.path.dirname(user.path)))
+            path = await self._past_links(sought)
             self.tried.add(path)
             self.looked_in_job |= self.view.may_change(*self.view.peek(path, own=self.own))
             if name.startswith("/"):
                 await self._note_if_astray(name, path)
-            elif name.startswith("../"):  # on this node's disk, that may lead out of the job's directory
+            library = await self._try(name, (await self.view.find(path, own=self.own)).shown, user)
+            if name.startswith("../") and not (library and self._leads_to(name, library)):
                 self.astray.add(name)
-            return await self._try(name, (await self.view.find(path, own=self.own)).shown, user)
+            return library and self._with_origin(library, sought)
         if GLIBC.fullmatch(name):
             return None
         if self.uses_mpich and (ours := supplied(name)):
@@ -189,7 +220,7 @@ class Search:
         absolute = [entry.rstrip("/") for entry in absolute if entry.startswith("/")]
         at_site, missed = [], []
         for sought in itertools.chain(searched, system):
-            path = sought if sought in system else self._past_links(sought)
+            path = sought if sought in system else await self._past_links(sought)
             await self._note_tried(path)
             found, links = self.view.peek(path, own=self.own)
             self.looked_in_job |= self.view.may_change(found, links)
@@ -197,10 +228,10 @@ class Search:
                 await self._note_if_astray(name, path)
             if found.where != "site":
                 if library := await self._try(name, path, user):
-                    return library
+                    return self._with_origin(library, sought)
             elif path in searched and self._is_submitters_own(found):
                 if library := await self._try(name, self._copied_as(path), user):
-                    return library
+                    return self._with_origin(library, sought)
             elif (was := self.view.was(found.shown, own=self.own)) is Was.FILE and path not in system:
                 if not os.path.exists(found.real) and self._has_sites_build(name, user):
                     continue

@@ -52,11 +52,12 @@ class Links:
         The loader reads all of its needs before any of theirs, and never searches for a name that it has loaded. A
         library that is needed by its path gets a second stub, whose soname is that path.
         """
-        folder = self.private(libraries, target.file)
+        versions = (version for each in libraries if "/" in each.name for version in each.loaded.linkage.versions)
+        folder = self.private(libraries, target.file, *versions)
         needed = [target.file]
         for number, each in enumerate(libraries):
             if "/" in each.name:
-                needed.append(self._write(folder, f"{number}-{_STUB}", stub_library([each.file], soname=each.name)))
+                needed.append(self._stub_for_path(folder, str(number), each))
             else:
                 needed.append(each.name)
         return self._write(folder, _STUB, stub_library(needed, rpath=f"{RUN_PATH}/{folder}"))
@@ -68,14 +69,16 @@ class Links:
         its meaning. A path is given as a link, since the loader would split it at a blank.
         """
         files = [replace(each, name=f"by-path-{number}") for number, each in enumerate(by_path.values())]
-        folder = self.private(files, *by_path)
+        versions = (version for each in mapped for version in each.loaded.linkage.versions)
+        folder = self.private(files, *by_path, *versions)
         links = {name: f"{RUN_PATH}/{folder}/{each.name}" for name, each in zip(by_path, files, strict=True)}
         names = order[: max(order.index(each.name) for each in mapped) + 1]
-        stubs = {
-            f"{name_hash(each.name).hex()}-{_STUB}": stub_library([each.file], soname=each.name) for each in mapped
-        }
         first = [links.get(name, name) for name in names if not name.startswith("ld-linux")]
-        return [*first, *(self._write(folder, name, content) for name, content in stubs.items())]
+        return [*first, *(self._stub_for_path(folder, name_hash(each.name).hex(), each) for each in mapped)]
+
+    def _stub_for_path(self, folder: str, prefix: str, library: Library) -> str:
+        content = stub_library([library.file], soname=library.name, versions=library.loaded.linkage.versions)
+        return self._write(folder, f"{prefix}-{_STUB}", content)
 
     def absent(self, name: str) -> Library:
         """Stands for a library that the job lacks. The loader stops at it, and says that there is no such file."""

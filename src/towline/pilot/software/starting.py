@@ -256,6 +256,7 @@ class Starter:
         users = [program, *(library.loaded for library in search.libraries.values())]
         is_as_built = all(each.is_beside_its_user for each in moved) and search.replaced.isdisjoint(search.libraries)
         is_misled = any(each.linkage.rpath and search.replaced.intersection(each.linkage.needed) for each in users)
+        is_misled |= bool(search.displaced)
         if not own_loader and found.where != "bundle" and is_as_built and not is_misled and not search.astray:
             return start
         loader = f"{self._bundle}/{own_loader}" if own_loader else program.linkage.loader or ""
@@ -296,7 +297,7 @@ class Starter:
     def _loader_options(self, program: Loaded, search: Search, caller: Caller, glibc: list[str]) -> list[str]:
         """The search path comes last: native/image/identity.c may write argv[0] over it."""
         libraries = list(search.libraries.values())
-        directories = self._directories_of(libraries)
+        directories = self._directories_of([each for each in libraries if each not in search.displaced])
         links, chosen = self._links_of(program.path, caller), [*libraries, *search.left_to_loader()]
         taken = self._links.taken(links, chosen)
         linked = [each for each in libraries if each not in taken and not self._is_first_in(directories, each)]
@@ -316,6 +317,7 @@ class Starter:
         fixed = [name for user, name in users.items() if search.must_ignore_rpath(user)]
         if len(":".join(fixed)) > _LONGEST_SEARCH_PATH // 2:
             fixed = _those_that_mislead(users, search)
+        fixed += [names.get(each.name, each.file) for each in search.displaced if each.loaded.linkage.rpath]
         return [*(["--inhibit-rpath", ":".join(fixed)] if fixed else []), "--library-path", ":".join(path)]
 
     def _directories_of(self, libraries: Sequence[Library]) -> dict[str, str]:
@@ -380,7 +382,7 @@ class Starter:
         chosen, linked = [*search.libraries.values(), *search.left_to_loader()], self._to_link(library, search)
         by_path, needs = search.needed_by_mapped_paths(), search.libraries.values()
         is_hidden = await asyncio.to_thread(any, map(search.is_hidden_by_rpath, needs))
-        is_hidden |= any(map(search.is_overtaken, needs))
+        is_hidden |= any(map(search.is_overtaken, needs)) or bool(search.displaced)
         is_hidden |= any(each.found.where == "site" and each.name in search.astray for each in needs)
         is_for_all_programs = self._reads_links and folder == SHARED_LINKS  # a link there would reach each of them
         if is_hidden or by_path or self._links.taken(folder, chosen) or (is_for_all_programs and linked):

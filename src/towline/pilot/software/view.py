@@ -4,8 +4,10 @@ The job's own directory comes first, then what its bundle holds, and then the si
 that was brought whole, the site's files are never seen.
 """
 
+import asyncio
 import contextlib
 import errno
+import filecmp
 import os
 import re
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Mapping, Sequence
@@ -167,6 +169,17 @@ class View:
 
         place = os.fsdecode(follow_links(os.fsencode(path), link_at))
         return place if place != os.path.normpath(path) and self.is_jobs(place) and not self.is_jobs(path) else path
+
+    async def is_same_on_node(self, path: str, found: Found) -> bool:
+        """Whether a loader that opens `path` on this node gets the bytes of that file of the job's."""
+        await self.expect_look(found)
+        if not (os.path.isfile(path) and os.path.isfile(found.real) and self._fence.may_read(os.fsencode(path))):
+            return False
+        await self._job.materialize(Path(found.real))
+        filecmp.clear_cache()  # it goes by size and date, which two builds may share
+        with contextlib.suppress(OSError):
+            return await asyncio.to_thread(filecmp.cmp, path, found.real, shallow=False)
+        return False
 
     def may_change(self, found: Found, links: list[str]) -> bool:
         """Whether the job can make the path lead elsewhere."""
