@@ -58,6 +58,23 @@ def test_names_that_a_job_was_not_after_fail_nothing(jobs):
     assert jobs.outcome(jobs.let_end(reader)) == ("COMPLETED", "")
 
 
+@pytest.mark.parametrize("by_job", [False, True])
+def test_a_removed_name_that_was_only_met_in_a_listing_fails_nothing(jobs, by_job):
+    jobs.sh(f"{FILES}; touch m1/a_1 m1/b_1; echo 1 | tee restart_1.nc restart_2.nc; ln -s ../era.0 m2/1; touch m2/2")
+    (jobs.towline.cwd / "pick.py").write_text(
+        "import os\n[open('m1/' + n) for n in os.listdir('m1') if os.path.isfile('m1/' + n) and n.startswith('a_')]"
+    )
+    jobs.sh("mkdir run_1 run_2; touch run_1/state run_2/state")
+    newest = "[ $(ls restart_*.nc | wc -l) = 0 ] || cat $(ls restart_*.nc | tail -n 1)"
+    newest += "; cat $(ls m2/* | tail -n 1) $(ls run_*/state | tail -n 1)"
+    own = "for f in in/*; do [ -f $f ] && [ ${f#in/} = a ] && cat $f; done"
+    reader = jobs.submit(f"cat restart_$((0 + 1)).nc; touch used; {GATE}; {newest}; {own}; {sys.executable} -S pick.py")
+    jobs.await_file(reader, "used")
+    change = "rm -r restart_1.nc in/z m2/1 run_1; gzip m1/b_1"
+    jobs.await_end(jobs.submit(change)) if by_job else jobs.sh(change)
+    assert jobs.outcome(jobs.let_end(reader)) == ("COMPLETED", "")
+
+
 @pytest.mark.parametrize(
     ("change", "state"), [("sed -i s/old/new/ obs; rm case.1", "COMPLETED"), ("echo new >obs; touch note", "FAILED")]
 )

@@ -9,7 +9,7 @@ from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass, field
 
 from towline.client.download import open_snapshot
-from towline.client.listings import Folder, Listing, listing_of
+from towline.client.listings import Folder, Listing, counted_names, listing_of
 from towline.client.session import Session
 from towline.programs.name_uses import NameUses
 from towline.protocol.jobs import JobStatus
@@ -175,22 +175,49 @@ class JobUses:
         return found
 
     def found(self, listings: Mapping[bytes, Listing]) -> dict[bytes, int]:
-        """The inputs that it saw to be there. Not those that it changed, since `rm -f` and `mkdir -p` look first."""
-        found, entries = dict(self._found_by_name), self.before.entries
-        for folder, listing in listings.items():
-            for name in self.before.names_in(folder):
-                if at_ns := listing.sought_ns(os.fsdecode(name)):
-                    path = folder + b"/" + name
-                    found[path] = max(at_ns, found.get(path, 0))
+        """The inputs that it saw to be there. Not those that it changed, since `rm -f` and `mkdir -p` look first.
+
+        `ls restart_*`, or a filter with `isfile`, tests every name on the way to those that the job wants. So in a
+        listed folder, a name that the scripts do not spell out counts only by its opening, or as one of a number.
+        """
+        found, entries, passed_by = dict(self._found_by_name), self.before.entries, set[bytes]()
+        spelt = {name for name in self.scripts.names if not name.isdigit()}  # not the 1 of `tail -n 1`
+        for folder, place in self._listed.items():
+            paths = {name: folder + b"/" + os.fsencode(name) for name in place.used_ns}
+            opened = {name: self._reached_ns(path) for name, path in paths.items()}
+            counted = counted_names(place, opened, self.scripts) if folder in listings else set()
+            for name in counted:
+                found[paths[name]] = max(listings[folder].sought_ns(name), found.get(paths[name], 0))
+            for name in paths.keys() - spelt - counted:
+                found[paths[name]] = min(found.get(paths[name], 0), opened[name])
+                if not opened[name]:
+                    passed_by.add(paths[name])
         changed = {each for path in (*self.writes, *self.exempt) for each in (path, *parents_of(path))}
         return {
             path: at_ns
             for path, at_ns in found.items()
-            if path not in changed
+            if at_ns
+            and path not in changed
+            and passed_by.isdisjoint(parents_of(path))  # as in `ls run_*/restart`
             and self.counts(path)
             and (left := self.after.entries.get(path))
             and (isinstance(left, Directory) or left.mtime_ns == entries[path].mtime_ns)
         }
+
+    def _reached_ns(self, path: bytes) -> int:
+        """When it last opened what the path leads to, or a file in that. Or 0. Only its own files' openings show."""
+        if isinstance(self.before.entries[path], Symlink):
+            end = self.before.resolve(path)
+            if end not in self.before.entries or not self.counts(end):
+                return self._found_by_name.get(path, 0)
+            path = end
+        return self._opened_within.get(path, 0)
+
+    @functools.cached_property
+    def _opened_within(self) -> dict[bytes, int]:
+        uses = [*self.opened.items(), *((path, write.at_ns) for path, write in self.writes.items())]
+        uses.sort(key=lambda use: use[1])
+        return {each: at_ns for path, at_ns in uses for each in (path, *parents_of(path))}
 
     def _links_from(self, path: bytes) -> list[bytes]:
         links = []

@@ -74,6 +74,13 @@ def listing_of(folder: Folder, times_ns: Mapping[Lister, int], scripts: NameUses
     return Listing(patterns, dict.fromkeys(kinds, _listed_by_ns(folder, filter(_may_be_data, folder.used_ns), all_ns)))
 
 
+def counted_names(folder: Folder, opened_ns: Mapping[str, int], scripts: NameUses) -> set[str]:
+    """Those of which the job took the number. If it opened some, it may only have asked whether there are any."""
+    globs = (each for each in scripts.patterns.globs if each.is_in_count and _applies(each, folder))
+    counts = (_matches(glob, folder.used_ns) for glob in globs)
+    return {name for names in counts if not any(map(opened_ns.get, names)) for name in names}
+
+
 def _listed_by_ns(folder: Folder, names: Iterable[str], last_ns: int) -> int:
     """The folder's last listing may have been for something else. The one for these names came before their use."""
     return min([last_ns, *filter(None, map(folder.used_ns.get, names))])

@@ -81,6 +81,7 @@ class Glob(NamedTuple):
     lister: Lister
     may_be_elsewhere: bool = False  # its path begins with something unknown, or a `cd` may have changed its start
     is_counted: bool = False  # the script computes with the number of its names
+    is_in_count: bool = False  # it takes that number, if only to print it
 
 
 class Gathering(NamedTuple):
@@ -209,7 +210,7 @@ def _shells_globs(code: str, *, is_unsure: bool) -> Iterator[Glob]:
             uses = [(f"{search[1].rstrip('/')}/{search[2].translate(_UNMASKED)}", "program", False)]
         for word, lister, is_counted in uses:
             for glob in _globs_of(word, lister, shell.place, shell.is_unsure):
-                yield glob._replace(is_counted=is_counted)
+                yield glob._replace(is_counted=is_counted, is_in_count=command == "\4")
 
 
 def _globs_of(word: str, lister: Lister, place: str, is_unsure: bool) -> Iterator[Glob]:
