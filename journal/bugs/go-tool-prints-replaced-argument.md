@@ -16,4 +16,4 @@ Avoid: Build the tool with `CGO_ENABLED=0`, or give it relative paths.
 Made by: no fix
 Found by: a model that mended the paths that static tools see
 
-**Tried.** Putting the words back for these tools too gave the right paths. But a checkpoint can hold such a tool, and the tracer does not follow it after a restore. By reading, its next use of the submitter's path would then fail a job that runs rightly today, so that was undone. A fix must first trace each thread of a restored Go program.
+**Tried.** Putting the words back for these tools too gave the right paths. But a checkpoint can hold such a tool, and the tracer does not follow it after a restore. By reading, its next use of the submitter's path would then fail a job that runs rightly today, so that was undone. A restored thread is [now traced again](held-go-tool-under-static-launcher-fails.md), but only at a call that the guard checks. A fix must first cover the others, such as `connect`, and restores on nodes without `ptrace`.

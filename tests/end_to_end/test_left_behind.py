@@ -58,6 +58,27 @@ func main() {
     fmt.Print(string(said), own)
 }
 """
+READS_ON = """package main
+import ("fmt"; "os"; "os/exec"; _ "os/user"; "time")
+func main() {
+    own, _ := os.Executable()
+    texts := make(chan []byte)
+    for i := 0; i < 4; i++ {
+        go func() {
+            for done := false; !done; time.Sleep(50 * time.Millisecond) {
+                _, err := os.Stat(os.Getenv("HURRY"))
+                done = err == nil
+                if _, err := os.Stat(own); err != nil { panic(err) }
+            }
+            text, _ := os.ReadFile(os.Args[1])
+            texts <- text
+        }()
+    }
+    for i := 0; i < 4; i++ { os.Stdout.Write(<-texts) }
+    said, _ := exec.Command(own + ".sh").Output()
+    fmt.Print(string(said))
+}
+"""
 ICONV = r"""
 #include <iconv.h>
 #include <stdio.h>
@@ -201,6 +222,15 @@ def test_a_dynamically_linked_go_program_bears_a_signal_and_knows_its_own_path(r
     write(top, {"tool.go": STARTS_A_COMMAND})
     subprocess.run(["go", "build", "-o", "in/tool", "tool.go"], cwd=top, check=True)
     assert run("--", "sh", "-c", "./tool; echo") == f"started\n{top}/in/tool\n"
+
+
+def test_a_dynamically_linked_go_program_uses_the_submitters_paths_after_a_move(lab, top):
+    write(top, {"tool.go": READS_ON, "in/table": "7"})
+    script(top / "in/tool.sh", b"#!/bin/sh\necho 8\n")
+    subprocess.run(["go", "build", "-o", "in/tool", "tool.go"], cwd=top, check=True)
+    job = LabJob(lab, top / "in", 1, ["sh", "-c", "busybox env ./tool $PWD/table; true"], lab.shared / "hurry-go")
+    job.suffer(lab.kill, lab.kill)
+    assert job.finish(top / "out")[1] == "77778\n"
 
 
 def test_a_path_that_a_static_program_is_given_and_never_uses_fails_nothing(run, top, monkeypatch):

@@ -41,12 +41,17 @@ def examine(path: bytes) -> tuple[Part | None, list[CallSite]]:
 
 
 def part_at(thread: int, address: int) -> Part | None:
+    if not (file := file_at(thread, address)):
+        return None
+    return Part.SHIM if os.path.basename(file).startswith(b"libtowline") else examine(file)[0]
+
+
+def file_at(thread: int, address: int) -> bytes | None:
     with open(f"/proc/{thread}/maps", "rb") as maps:
         for line in maps:
             start, end = (int(edge, 16) for edge in line.partition(b" ")[0].split(b"-"))
             if start <= address < end:
-                file = b"/" + line.rstrip(b"\n").partition(b" /")[2]
-                return Part.SHIM if os.path.basename(file).startswith(b"libtowline") else examine(file)[0]
+                return b"/" + line.rstrip(b"\n").partition(b" /")[2]
     return None
 
 

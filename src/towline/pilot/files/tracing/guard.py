@@ -16,7 +16,7 @@ from collections.abc import Awaitable, Callable, Iterator, Sequence
 from ctypes import c_int
 
 from towline.host.tasks import Tasks
-from towline.pilot.files.errors import Unseen
+from towline.pilot.files.errors import Unmapped, Unseen
 from towline.pilot.files.outside.outside import Outside
 from towline.pilot.files.replica.mounts import Mounts
 from towline.pilot.files.replica.replica import Replica
@@ -138,6 +138,9 @@ class Guard:
             changes = number not in CHANGES_DIRECTORY and not only_looks(number, arguments)
             refusal = await self._judge(thread, Call(number), arguments) if changes else 0
             error = refusal or await self._judge_path(thread, address, number, arguments)
+        except Unmapped:
+            if not await self._tracer.follow_again(thread, address) or respond(errno.EIO):
+                raise
         except PermissionError:
             self._outside.refuse_unknown()
         except OSError:  # the process has gone, or the call is about to fail by itself

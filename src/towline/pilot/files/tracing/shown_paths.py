@@ -43,7 +43,7 @@ _UNIX, _SOCKET_PATH_BYTES = struct.pack("H", socket.AF_UNIX), 108
 def restore_words(thread: int) -> None:
     """A program that has just started was given real paths, in case that it could not be traced.
 
-    One that is linked dynamically keeps them: a checkpoint can hold it, and nothing follows it after a restore.
+    One that is linked dynamically keeps them: a checkpoint can hold it, and a restore leaves it untraced.
     """
     if interpreter_of(program := b"/proc/%d/exe" % thread) or _is_loader(program):
         return

@@ -27,10 +27,10 @@ from towline.pilot.files.errors import Unaimed, Unmapped
 from towline.pilot.files.tracing import raw_ids, shown_paths, traced_signals
 from towline.pilot.files.tracing.brought_starts import BroughtStart, program_of
 from towline.pilot.files.tracing.filters import ID_ARGUMENTS, MARK, PATH_CALLS, is_an_action, only_looks
-from towline.pilot.files.tracing.glibc_calls import Part, part_at
+from towline.pilot.files.tracing.glibc_calls import Part, file_at, part_at
 from towline.pilot.files.tracing.raw_paths import EXECVE, OPENS, Detour, RawPaths, path_given, use_of
 from towline.pilot.files.tracing.traced_owner import TracedOwner
-from towline.pilot.files.tracing.unobserved import reads_by_itself
+from towline.pilot.files.tracing.unobserved import interpreter_of, reads_by_itself
 from towline.pilot.process import job_input, layout, procfs
 from towline.pilot.process.disarmed import is_disarmed
 from towline.pilot.process.pids import NOBODY, rank_of
@@ -111,6 +111,24 @@ class Tracer:
         threading.Thread(target=family.follow, args=(thread, attached), name="tracer", daemon=True).start()
         if not await asyncio.shield(asyncio.wrap_future(attached)):
             self._watch_unfollowed(thread)
+
+    async def follow_again(self, thread: int, address: int) -> bool:
+        """Whether the call that the filter holds at `address` is a dynamically linked Go program's.
+
+        A restore leaves such a program untraced. Its thread is then traced from here on, and makes the call again.
+        """
+        try:
+            file = file_at(thread, address)
+        except OSError:  # it has been killed
+            return False
+        if not (file and interpreter_of(file) and reads_by_itself(file)):
+            return False
+        async with self._attaching:
+            stopped = concurrent.futures.Future[bool]()
+            family = _Family(self._run_dir, self._paths, asyncio.get_running_loop(), self._on_error)
+            threading.Thread(target=family.resume, args=(thread, stopped), name="tracer", daemon=True).start()
+            await asyncio.shield(asyncio.wrap_future(stopped))
+        return True
 
     async def aim(self, thread: int, address: int, number: int, arguments: Sequence[int]) -> None:
         """For a call at `address` that the filter holds. If its ids are wrong, it is broken off and made again."""
@@ -201,12 +219,27 @@ class _Family:
         self._after_call: dict[int, Callable[[_Registers], None]] = {}  # puts back what was changed for it
 
     def follow(self, thread: int, attached: concurrent.futures.Future[bool]) -> None:
+        attached.set_result(self._attach(thread))
+        self._serve()
+
+    def resume(self, thread: int, stopped: concurrent.futures.Future[bool]) -> None:
+        """For a thread of a program that is under way. `stopped` is set once it has left the call that it was in."""
+        self._has_started = True
+        if is_attached := self._attach(thread):
+            with contextlib.suppress(ChildProcessError):
+                os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOWAIT | _OWN_TRACEES)
+        stopped.set_result(is_attached)
+        self._serve()
+
+    def _attach(self, thread: int) -> bool:
         if is_attached := _ptrace(_SEIZE, thread, 0, _OPTIONS) == 0:
             self._owner = TracedOwner.of(thread)
             with contextlib.suppress(OSError):  # it has been killed
                 self._paths.traced_ranks[threading.get_native_id()] = rank_of(thread)
             _ptrace(_INTERRUPT, thread, 0, 0)
-        attached.set_result(is_attached)
+        return bool(is_attached)
+
+    def _serve(self) -> None:
         with contextlib.suppress(ChildProcessError):
             while True:
                 thread, status = os.waitpid(-1, _OWN_TRACEES)
