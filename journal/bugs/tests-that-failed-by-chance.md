@@ -20,7 +20,7 @@ command before the trap. That is the `wait` which the signal interrupts, unless 
 The comparison of options with the real Slurm once saw two nodes for `--hint=compute_bound -n2`. All probes ran at once, and Slurm may spread a job with no count of nodes over
 the CPUs that others leave free. Each such probe now runs alone on the idle cluster. The probes and the comparison are unchanged.
 
-`test_a_monitor_knows_its_children_again_after_moves` once ended with no move, at a load of 80. Its program ran for 1.2 s whatever happened, and a cut that failed was not tried again. It now waits for its first move, and such a cut is repeated. The assertions are unchanged.
+`test_a_monitor_knows_its_children_again_after_moves` once ended with no move, at a load of 80. Its program ran for 1.2 s whatever happened, and a cut that failed was not tried again. It now waits for its first move, and such a cut is repeated. The assertions are unchanged, and a second reader found it as strict.
 
 Submissions in several tests were refused because a file of the virtual environment "changed while it was being read". That environment shared its files with others by hard links, and each new link moves a file's change time. No test needed a change.
 

@@ -1,6 +1,6 @@
 # Changed tests of listings
 
-[Failure now needs certainty](../what-a-listing-was-for.md), so these rows of `test_which_new_names_a_listing_was_after` in `tests/client/test_listings.py` changed. Nobody else has checked them yet.
+[Failure now needs certainty](../what-a-listing-was-for.md), so these rows of `test_which_new_names_a_listing_was_after` in `tests/client/test_listings.py` changed. A second reader found this account accurate, and that the old rows were not wrong: this is the undoing of a part of a fix, which had failed sound jobs. No original row now covers names that a job has not used.
 
 | Row | Change |
 |---|---|

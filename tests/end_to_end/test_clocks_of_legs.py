@@ -1,6 +1,6 @@
 """A job's files are newer than those of the jobs before it, whatever their sites' clocks showed."""
 
-from tests.support.lab import site, start_lab, trace  # noqa: F401
+from tests.support.lab import site, start_lab, trace, wait_until  # noqa: F401
 
 
 def test_a_legs_files_are_newer_than_those_of_a_leg_whose_clock_was_ahead(start_lab, tmp_path):  # noqa: F811
@@ -18,3 +18,11 @@ def test_a_legs_files_are_newer_than_those_of_a_leg_whose_clock_was_ahead(start_
     for job in (follower, submit("west", text, "--input-from", f"{one}:restart.*")):
         lab.towline("wait", job)
         assert lab.towline("logs", job).stdout.split() == ["restart.never", "restart.soon", "restart.2", "restart.1"]
+
+    (inputs / "next").write_text(f"#!/bin/sh\n#SBATCH -n 1\n{text}\n")
+    leg = submit("east", "echo >restart.1; echo ready; until [ -e go ]; do sleep 0.2; done; sbatch next")
+    wait_until(lambda: lab.towline("logs", leg).stdout or not lab.towline("checkpoint", leg, check=False))
+    lab.fault("clock_step", site="east", offset_s=-3600)
+    (inputs / "go").touch(), lab.towline("put", leg, "go", cwd=inputs), lab.towline("wait", leg)
+    lab.towline("wait", int(leg) + 1)
+    assert lab.towline("logs", int(leg) + 1).stdout.split() == ["restart.2", "restart.1"]

@@ -343,3 +343,30 @@ kill $!"""
     is_replaced = "mv" in command
     assert len(statuses := printed.split()) == 2 and set(statuses) <= ({"0", "2"} if is_replaced else {"0"})
     assert (directory / "said").read_text().count("after its file was replaced") == statuses.count("2")
+
+
+async def test_a_folder_outside_that_has_been_read_to_its_end_stays_so_after_moves(tmp_path):
+    (inputs := tmp_path / "inputs").mkdir(), (folder := tmp_path / "data").mkdir()
+    (gates := tmp_path / "gates").mkdir(), (folder / "a").touch(), (folder / "b").touch()
+    program = f"""if 1:
+        import ctypes, os, time
+        libc = ctypes.CDLL(None)
+        libc.opendir.restype = libc.readdir.restype = ctypes.c_void_p
+        listing = ctypes.c_void_p(libc.opendir({bytes(folder)}))
+        count = lambda: len(list(iter(lambda: libc.readdir(listing), None)))
+        first = count()
+        open("{gates}/listed", "w").close()
+        while not os.path.exists("{tmp_path}/stop"):
+            time.sleep(0.05)
+        print(first, count())
+    """
+    async with Rig(tmp_path) as rig:
+        spec = await rig.spec(1, sys.executable, "-c", program, inputs=inputs, env={"TOWLINE_WRITABLE": str(gates)})
+        run = rig.launch(spec, nodes := await rig.add_nodes("a"))
+        await asyncio.to_thread(wait_until, (gates / "listed").exists)
+        for _ in range(2):
+            checkpoint = await run.cut()
+            await run.stop()
+            await (run := rig.launch(spec, nodes, checkpoint)).report(Started)
+        (tmp_path / "stop").touch()
+        assert await rig.printed(await run.report(Exited)) == "4 0\n"

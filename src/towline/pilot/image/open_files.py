@@ -35,6 +35,8 @@ _MOST_READ_ONLY_SPARE_BYTES = 16 << 20  # a spare is copied while the ranks are 
 _LOCK = re.compile(rb"^lock:\s+\d+: (\w+) +\w+ +(\w+) +\S+ \S+ (\d+) (\w+)", re.MULTILINE)
 _WATCH = re.compile(rb"tfd: *(\d+) events: *(\w+) data: *(\w+)")
 
+_LISTINGS_END = (1 << 40) + 1  # AT_END in native/files/listing.c, whose other positions lie below it
+
 
 def identity(found: os.stat_result) -> Identity:
     return found.st_dev, found.st_ino
@@ -254,12 +256,12 @@ class OpenFiles:
 
 def _directory_offset(handle: str, offset: int, path: bytes) -> int:
     """A position in a directory means nothing on another file system, unless it is the start or the end."""
-    if offset == 0:
-        return 0
+    if offset in (0, _LISTINGS_END):
+        return offset
     fd = os.open(handle, os.O_RDONLY)
     try:
         os.lseek(fd, offset, os.SEEK_SET)
-        if procfs.read_directory(fd):
+        if 1 << 32 <= offset < _LISTINGS_END or procfs.read_directory(fd):  # the kernel knows nothing of the first
             raise Unsupported(f"is half-way through listing {os.fsdecode(path)}. Read the whole listing at once")
     finally:
         os.close(fd)
