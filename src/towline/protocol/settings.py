@@ -40,6 +40,7 @@ class CountedStep(Record):
     overrides: list[str] = []  # variables that may give the number instead
     spelt_out: list[int] = []  # the ranks that a call with those words may have for another reason
     is_recipe: bool = False  # of a Makefile, so only a call from `make` can be that line
+    spelt_out_with: list[tuple[int, list[str]]] = []  # further such ranks, for a call with one of these words too
 
 
 class Submitter(Record):
