@@ -6,7 +6,7 @@ Kind: wrong answer
 Rank: 3
 Area: Queue
 Promise: BS1; `docs/batch-scripts.md`, "such a script is refused, or fails at that step"
-Trigger: A script with `--nodes=1 --exclusive` unpacks or generates a Makefile or a script, whose launcher gets `$SLURM_CPUS_ON_NODE` ranks. Or a compiled program counts the cores by a system call.
+Trigger: A script with `--nodes=1 --exclusive` unpacks or generates a Makefile or a script, whose launcher gets `$SLURM_CPUS_ON_NODE` ranks. Or a compiled program counts the cores by a system call. Or another line that may run has the very same words, with `-n 1`.
 Expected: A rank for each core, or a failure that names `-n`.
 Got: The step has one rank, and the job completes.
 Cause: `batch/counted_steps.py` [follows the count](called-script-counts-too-few-cores.md) only through the lines that the submission sees.
@@ -24,4 +24,4 @@ Failing every step of one rank that a program starts in such a job was rejected,
 
 **Cost.** A submission that names `make` reads up to 50 Makefiles. A compiled driver that names the variable, and rightly starts one rank, now needs `-n`.
 
-**Tests.** The last three of `tests/batch/test_counted_steps.py`, and `test_nor_can_a_makefile_though_other_steps_run_beside_its_unused_target` in `tests/end_to_end/test_script_sizes.py`.
+**Tests.** `test_a_count_is_followed_through_a_makefile` and the next two in `tests/batch/test_counted_steps.py`, and `test_nor_can_a_makefile_though_other_steps_run_beside_its_unused_target` in `tests/end_to_end/test_script_sizes.py`.

@@ -114,3 +114,50 @@ def test_also_if_it_has_each_word_apart(tmp_path):
     subprocess.run(["cc", "-xc", "-", "-o", driver := tmp_path / "driver"], input=source, text=True, check=True)
     steps = counted_steps({"/a/job": "./driver"}, binaries={str(driver): launches_in(driver)}, has_tasks=False)
     assert counted_among(steps, ["srun", "-n", "1", "./model"], 1, cores=[1])
+
+
+CORES, RUN = "NP = $(shell nproc)\n", "\n\t@mpiexec -n $(NP) ./model\n"
+CHECK = "check:\n\tmpiexec -n 1 ./model\n"
+
+
+@pytest.mark.parametrize(
+    ("job", "makefile", "is_counted"),
+    [
+        ("make grid", f"{CORES}grid: NP = 1\ngrid bench:{RUN}", False),
+        ("make bench", f"{CORES}grid: NP = 1\ngrid bench:{RUN}", True),
+        ("make $1", f"{CORES}grid: NP = 1\ngrid bench:{RUN}", False),
+        ("make grid", f"{CORES}grid: export NP := 1\ngrid: run\nrun:{RUN}", False),
+        ("make grid", f"{CORES}grid: NP = $(SLURM_NNODES)\ngrid: run\nrun:{RUN}", False),
+        ("make grid", f"{CORES}N ?= $(NP)\ngrid: NP = 1\ngrid:\n\tmpiexec -n $(N) ./model", False),
+        ("make grid run", f"{CORES}grid: NP = 1\ngrid:\n\tmpiexec -n $(NP) ./grid\nrun:{RUN}", True),
+        ("make run", f"NP = 1\nifdef BIG\nrun: {CORES}endif\nrun:{RUN}", False),
+        ("make a.nc", f"{CORES}%.nc: NP = 1\n%.nc:{RUN}", False),
+        ("make a.nc", f"{CORES}%.nc: NP = 1\na.nc:{RUN}", False),
+        ("make small", f"{CORES}include rules.mk\nsmall large:{RUN}", False),
+        ("make bench", f"NP = 1\nbench: {CORES}grid bench:{RUN}", True),
+        ("make grid", f"NP = 1\nbench: {CORES}grid bench:{RUN}", False),
+        ("make bench NP=1", f"bench: {CORES}bench:{RUN}", False),
+        ("make -j $(nproc) run >log", f"{CORES}.PHONY: check run\n{CHECK}run:{RUN}", True),
+        ("make", f"{CORES}all: run\n{CHECK}run:{RUN}", True),
+        ("make", f"{CORES}all:\n\t$(MAKE) run\n{CHECK}run:{RUN}", True),
+        ("make", f"{CORES}.DEFAULT_GOAL := run\nall:\n{CHECK}run:{RUN}", True),
+        ("make", f"{CORES}{CHECK}run:{RUN}", False),
+        ("make check", f"{CORES}run:{RUN}{CHECK}", False),
+        ("make $GOAL", f"{CORES}run:{RUN}{CHECK}", False),
+        ("make run-a", f"{CORES}all:\nrun-%: go-%\n\t@:\ngo-a:{RUN}", True),
+        ("make run", f"{CORES}all:\ndefine go{RUN}endef\nrun:\n\t$(go)", True),
+        ("make check run", f"{CORES}run:{RUN}check:\n\tmpiexec -n 1 ./model --self-test", True),
+    ],
+)
+def test_it_matters_which_targets_the_job_makes(job, makefile, is_counted):
+    rules = "small: NP = 1" if "include" in makefile else ""
+    recipes = {"/a/Makefile": as_shell(makefile, job, [rules]), "/a/rules.mk": as_shell(rules, job, [makefile])}
+    steps = counted_steps({"/a/job": job}, (), recipes, has_tasks=False)
+    assert bool(counted_among(steps, ["mpiexec", "-n", "1", "./model"], 1, cores=[1])) == is_counted
+
+
+def test_a_line_that_spells_its_ranks_out_excuses_only_its_own_calls():
+    other = "mpiexec -n 1 ./model --self-test\nmpiexec -n $(nproc) ./model"
+    steps = counted_steps({"/a/job": "./other", "/a/other": other}, has_tasks=False)
+    assert counted_among(steps, ["mpiexec", "-n", "1", "./model"], 1, cores=[1])
+    assert not counted_among(steps, ["mpiexec", "-n", "1", "./model", "--self-test"], 1, cores=[1])

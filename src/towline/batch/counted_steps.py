@@ -9,7 +9,8 @@ import os
 import re
 from collections.abc import Collection, Iterator, Mapping, Sequence
 
-from towline.batch.makefiles import MAKE
+from towline.batch.make_targets import MAKE
+from towline.batch.makefiles import NEVER_MADE
 from towline.batch.script_branches import unconditional, without_unused_fallbacks
 from towline.batch.script_steps import WORD, assignments_in, code_of, counts_cores, variables_with_cores
 from towline.protocol.queue_commands import LAUNCHER
@@ -41,6 +42,7 @@ def counted_steps(
     The `recipes` of Makefiles, and the lines in `binaries`, come as shell code.
     """
     counts = frozenset(variables_with_cores(has_tasks=has_tasks))
+    recipes = {path: code.partition(NEVER_MADE)[0] for path, code in recipes.items()}
     scripts = {**scripts, **recipes, **{path: lines for path, lines in binaries.items() if lines}}
     if not any(counts_cores(text, counts) for text in scripts.values()):
         return []
@@ -54,7 +56,10 @@ def counted_steps(
             search.read(path, counts, (), overrides.intersection(given))
     for step in search.found:
         step.is_recipe = step.script in map(_name_of, recipes)
-        step.spelt_out = sorted({ranks for words, ranks in search.spelt_out if words.issuperset(step.words)})
+        own = frozenset(step.words)
+        alike = {(ranks, frozenset(words - own)) for words, ranks in search.spelt_out if words >= own}
+        step.spelt_out = sorted(ranks for ranks, further in alike if not further)
+        step.spelt_out_with = sorted((ranks, sorted(further)) for ranks, further in alike if further)
         step.overrides, step.is_multiplied = sorted(overrides), search.multiplies
     steps = [step for step in search.found if (step.words, step.is_srun) not in search.with_unknown_ranks]
     others, guessed = [set(words) for words, _ in search.with_unknown_ranks], set(map(_name_of, binaries))
@@ -74,6 +79,7 @@ def counted_among(
     def fits(step: CountedStep) -> bool:
         has_words = step.is_srun in (None, argv[0] == "srun") and all(word in argv for word in step.words)
         is_given = ranks in step.spelt_out or any((name, str(ranks)) in variables for name in step.overrides)
+        is_given |= any(each == ranks and not {*words}.isdisjoint(argv) for each, words in step.spelt_out_with)
         return has_words and not is_given and ranks <= (sum(cores) if step.is_multiplied else cores[0])
 
     has_count = any(map(_COUNT_FLAG.fullmatch, argv)) and str(ranks) not in arguments
@@ -197,7 +203,7 @@ class _Search:
             if counts_cores(found["count"], counts):
                 programs = re.findall(r"""[\s"'](\.?/[\w./-]+)[\s"']""", code[found.end() :].partition("\n")[0])
                 self.found.append(CountedStep(script=name, words=programs[:1]))
-                self.spelt_out += [(set(programs), each) for each in given]
+                self.spelt_out += [(set(programs[:1]), each) for each in given]
 
 
 def _is_known(count: str) -> bool:

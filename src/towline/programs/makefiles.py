@@ -6,7 +6,8 @@ import re
 from collections.abc import Mapping
 from pathlib import Path
 
-from towline.batch.makefiles import INCLUDE, MAKE
+from towline.batch.make_targets import MAKE
+from towline.batch.makefiles import INCLUDE
 from towline.programs.shell_text import read_script, words_in
 from towline.programs.text_inputs import small_files
 

@@ -223,7 +223,8 @@ class Resolver:
             return {}
         callers = self._all_code()
         makefiles = read_makefiles(self._machine.makefiles_in(self._directory), self._directory, callers)
-        recipes = {path: as_shell(text, callers) for path, text in makefiles.items()}
+        others = {path: [text for other, text in makefiles.items() if other != path] for path in makefiles}
+        recipes = {path: as_shell(text, callers, others[path]) for path, text in makefiles.items()}
         return recipes | {path: text for path, text in scripts_named_in(recipes).items() if path not in self.code}
 
     def _run_by_awk(self) -> Iterator[str]:
