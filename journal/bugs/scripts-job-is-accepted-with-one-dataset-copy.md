@@ -15,8 +15,8 @@ with the same names that also keeps those chunks. A script's calls wait in its r
 | Refuse the job if a holder is out of reach, as a user's is | Nobody is there to try again, so each outage would end chains that run rightly today. |
 | Take a holder that is out of reach for empty | Each outage would copy the whole dataset into the stores, and the chain would wait for that. |
 
-So the job is still made if a holder does not answer, if the files would take over half of the stores' free room, or if their copy is stuck. Its story then says that files may be down to one copy.
+So the job is still made if a holder does not answer, if the files would take over half of the stores' free room, or if their copy is stuck or [takes too long](grown-dataset-stalls-chain-and-cancel.md). Its story then says that files may be down to one copy.
 
-**Cost.** Each leg of a chain with a dataset waits for a survey, as a user's submission does: about a second for 1,000 files, and a full hashing on a file system whose change times cannot be trusted.
+**Cost.** Each leg of a chain with a dataset waits for a survey, as a user's submission does: about a second for 1,000 files, and a full hashing, for up to `patience_s`, on a file system whose change times cannot be trusted.
 
 **Tests.** `test_a_job_that_takes_its_version_from_another_...` in `tests/end_to_end/test_datasets.py`, and `test_a_recount_...` in `tests/store/test_datasets.py`.

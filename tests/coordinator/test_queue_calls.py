@@ -4,13 +4,16 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.scene import Scene
+from towline.coordinator.state.context import Context
 from towline.coordinator.state.core import Coordinator
+from towline.coordinator.state.instructions import RecountDataset
 from towline.coordinator.state.lifecycle import Lifecycle
 from towline.coordinator.state.queue_calls import QueueCalls
 from towline.coordinator.state.table import TableWithArchive
 from towline.protocol import api, orders
 from towline.protocol.base import Refusal
 from towline.protocol.identity import Identity
+from towline.protocol.jobs import DatasetUse
 from towline.protocol.queue_calls import CALLER, SubmitCall, alias_of, pack
 from towline.protocol.queue_job import QueueJob
 
@@ -108,6 +111,30 @@ def test_a_cancel_while_a_leg_commits_its_output_ends_the_chain(scene):
     scene.until(lambda: scene.record(caller).exit is not None, step_s=0.001)
     scene.ask(api.Cancel(ids=[caller]))
     assert run_caller(scene, caller).jobs["3"].outcome == "cancelled"
+
+
+@pytest.mark.parametrize("cancel", ["never", "before", "during"])
+def test_a_recount_that_never_ends_holds_up_no_cancel_and_a_chain_only_for_a_time(scene, monkeypatch, cancel):
+    orders, instruct = [], Context.instruct
+    monkeypatch.setattr(
+        Context,
+        "instruct",
+        lambda me, it: orders.append(it) if isinstance(it, RecountDataset) else instruct(me, it),
+    )
+    call(scene)
+    caller, state = scene.submit(steps=3), scene.find_leader(None).state
+    spec = state.tables.specs[caller]
+    uses = [DatasetUse(name="era", paths=["/era"], root=spec.inputs)]
+    state.tables.specs.put(caller, replace(spec, datasets=uses))
+    scene.until(lambda: scene.record(caller).exit if cancel == "before" else orders, step_s=0.001)
+    if cancel == "never":
+        scene.wait(state.context.timing.recount_s - 5)
+        assert "3" not in state.tables.jobs
+    else:
+        scene.ask(api.Cancel(ids=[caller]))
+    scene.until(lambda: scene.status(caller).state == "completed", limit_s=30, step_s=0.5)
+    assert state.tables.specs["3"].datasets == uses and not state.tables.uploads
+    assert (state.tables.jobs["3"].outcome == "cancelled") == (cancel != "never")
 
 
 def test_a_job_with_afterany_says_that_it_waits_for_an_end(scene):

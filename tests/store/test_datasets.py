@@ -19,7 +19,7 @@ from towline.coordinator.state.recounts import Recounted
 from towline.embedded import describe_local
 from towline.host import change_times
 from towline.host.home import Home
-from towline.host.tasks import Tasks
+from towline.host.tasks import Tasks, cancel_all
 from towline.protocol.base import Refusal
 from towline.protocol.datasets import ReadDataset, Survey, SurveyDataset
 from towline.protocol.deployment import Timing
@@ -177,13 +177,40 @@ async def test_a_recount_stores_only_what_is_known_to_lack_a_copy_and_fits(data,
         shutil.rmtree(other) if loss == "mount" else (other / "winds").unlink() if loss == "file" else None
         use = DatasetUse(name="era", paths=[], root=root, content_id=dataset.content_id)
         order = RecountDataset(1, "recount", use, ["a"], ["a", "b"], most_bytes)  # c is down, and holds none of it
-        result = await recount(client, order, 2)
+        result = await recount(client, order, 2, 60)
         assert doubt in result.doubt and bool(doubt) == bool(result.doubt)
         assert bool(result.manifest) == (loss == "file" and not doubt)
         if result.manifest:
             order.use.root = result.manifest.root
             assert (await load_manifest(client.reader().get, order.use.root)).chunks == [digest_of(b"westerly")]
-            assert await recount(client, order, 2) == Recounted()
+            assert await recount(client, order, 2, 60) == Recounted()
+
+
+async def test_a_recount_reads_only_the_jobs_files_and_waits_for_no_other_survey(data, tmp_path):
+    """Site b gets terabytes more, which a user's survey is hashing, and names that cannot be used."""
+    shutil.copytree(data, other := tmp_path / "other")
+    stores, begun = Stores(tmp_path / "home", "ab", servers=1), asyncio.Event()
+    stores.home.deployment.datasets = {"era": {"a": str(data), "b": str(other)}}
+    async with stores, asyncio.timeout(120):
+        client = stores.closing(StoreClient(stores.network("coordinator", "a")))
+        dataset = await survey_dataset(client, stores.home.deployment, "era", None)
+        writer = client.writer("a", Hold.of_upload("list"))
+        root = await writer.put_manifest(encode_listing(dataset.names))
+        await writer.sync()
+        use = DatasetUse(name="era", paths=[], root=root, content_id=dataset.content_id)
+        order = RecountDataset(1, "recount", use, ["a"], ["a", "b"], 100)
+        for month in range(12):
+            (other / str(month)).touch(), os.truncate(other / str(month), 500 << 30)
+        users = asyncio.create_task(client.survey_dataset("b", "era", lambda _: begun.set(), hashes=True))
+        await begun.wait(), await cancel_all([users])
+        (other / "closed").write_bytes(b"x"), (other / "closed").chmod(0), os.mkfifo(other / "pipe")
+        (other / "winds").write_bytes(b"westerly")  # so it must be hashed again
+        assert await recount(client, order, 2, 60) == Recounted()
+        assert (await recount(client, order, 2, 0)).doubt
+        for lose in (lambda path: os.truncate(path, 500 << 30)), os.unlink:
+            lose(other / "winds")
+            result = await recount(client, order, 2, 60)
+            assert result.manifest and not result.doubt
 
 
 def service_for(tmp_path, lease_s=60.0, **paths):

@@ -56,13 +56,20 @@ async def _store_from(holder: str, survey: SiteSurvey, order: RecountDataset, fi
     raise errors[0]
 
 
-async def recount(store: StoreClient, order: RecountDataset, copies: int) -> Recounted:
-    """A holder that is out of reach is taken to have its files, or each outage would fill the stores with all."""
+async def recount(store: StoreClient, order: RecountDataset, copies: int, survey_s: float) -> Recounted:
+    """A holder that is out of reach is taken to have its files, or each outage would fill the stores with all.
+
+    So is one that needs longer than `survey_s`.
+    """
+    version = Stored(root=order.use.root, sites=order.listed_at)
     surveys, lacking, use = dict[str, SiteSurvey](), set[str](), order.use
 
     async def survey_at(site: str) -> None:
         try:
-            surveys[site] = await store.survey_dataset(site, use.name, lambda _: None, hashes=True)
+            async with asyncio.timeout(survey_s):
+                surveys[site] = await store.survey_dataset(site, use.name, lambda _: None, hashes=True, only=version)
+        except TimeoutError:
+            pass
         except StoreError as error:
             lacking.update([site] if error.code != "unreachable" else [])
 
@@ -112,8 +119,12 @@ class Recounting:
 
     async def _run(self, store: StoreClient, order: RecountDataset) -> None:
         result: Recounted | StoreError
+        deployment = self._network.deployment
         try:
-            result = await recount(store, order, self._network.deployment.copies)
+            async with asyncio.timeout(deployment.timing.recount_s):
+                result = await recount(store, order, deployment.copies, deployment.timing.recount_survey_s)
+        except TimeoutError:
+            return  # the state has stopped waiting by now
         except StoreError as error:
             result = error
         with contextlib.suppress(Refusal):  # the term is over

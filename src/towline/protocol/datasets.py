@@ -12,6 +12,7 @@ from typing import Annotated
 import msgspec
 
 from towline.protocol.base import Digest, Message, Record
+from towline.protocol.jobs import Stored
 
 MAX_DATASETS = 16  # of one job
 
@@ -47,6 +48,7 @@ class SurveyDataset(Message):
     name: _Name
     ticket: _Name
     hashes: bool = True  # otherwise no file has a `content`
+    only: Stored | None = None  # a version's manifest. Other names are left out, and files of other sizes not hashed
 
 
 class ListDataset(Message):

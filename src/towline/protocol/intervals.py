@@ -84,6 +84,8 @@ class Intervals:
     first_withdrawal_s = _patiences(10)  # how long a full site is spared others' data. It doubles
     longest_withdrawal_s = _patiences(160)
     longest_search_gap_s = _patiences(40)  # for files that no store could find
+    recount_survey_s = _patiences()  # a site that needs longer to check a job's dataset again counts as out of reach
+    recount_s = _patiences(10)  # for that, and for storing the files that lack a copy. Then the job is made anyway
     absent_storage_s = _patiences(10)  # copies at a site that has been away this long are made again elsewhere
 
     # The scheduler

@@ -11,6 +11,7 @@ from towline.net.network import Network
 from towline.protocol.base import Digest, Refusal
 from towline.protocol.datasets import Survey
 from towline.protocol.delivery import DeliveredFile, Target
+from towline.protocol.jobs import Stored
 from towline.protocol.orders import CutStored, Exited
 from towline.protocol.store import MAX_DIGESTS, Addresses, Get, GetThrough, Hold, LeaveReport, WarmUp
 from towline.protocol.transfers import Urgency
@@ -156,9 +157,9 @@ class StoreClient:
         return await list_delivered(self._fleet, targets, root, taken)
 
     async def survey_dataset(
-        self, site: str, name: str, advance: Callable[[Survey], None], *, hashes: bool
+        self, site: str, name: str, advance: Callable[[Survey], None], *, hashes: bool, only: Stored | None = None
     ) -> SiteSurvey:
-        return await survey_at(self._fleet, site, name, advance, hashes)
+        return await survey_at(self._fleet, site, name, advance, hashes, only)
 
     async def at_own_site(self, chunks: Sequence[Digest]) -> list[Digest]:
         """The chunks that the caller's site holds by now; all of them if the site has no store to wait for."""

@@ -103,6 +103,7 @@ class Coordinator:
             replication,
             self._retention,
             self._submissions,
+            self._queue_calls,
             self._lifecycle,
             self.views,
             self.committed_statuses,

@@ -2,7 +2,7 @@
 
 One commit makes only a few jobs, or one large array. The calls that are left wait in the caller's record, and the
 callers take turns. None is shown as ended, followed or removed before its last call has been taken. Calls also wait
-there while the caller's datasets are recounted.
+there while the caller's datasets are recounted, unless its chain is over.
 """
 
 import functools
@@ -39,6 +39,13 @@ _DEPENDENCIES_PER_JOB = 50  # so many count as much as one job in the work of a 
 def _ends_its_chain(cause: stops.StopCause | None) -> bool:
     """No script counts on such a failure. Its next leg would meet the same one, and so on for ever."""
     return cause.is_refusal if isinstance(cause, Failure) else isinstance(cause, _WOULD_RECUR)
+
+
+def _is_chain_over(job: Job) -> bool:
+    """Whether it has ended so that no job of its calls will run."""
+    if not isinstance(job.state, Ended):
+        return False
+    return bool(job.cancel_asked_by) or job.outcome == "cancelled" or _ends_its_chain(job.state.cause)
 
 
 def _filled_for(spec: JobSpec) -> int | None:
@@ -93,12 +100,18 @@ class QueueCalls:
             self._end_chain(job, first)
             self._context.promise(job.id)
 
+    def wake_if_over(self, job: Job) -> None:
+        """Its calls then wait for no recount."""
+        if job.counted_calls and _is_chain_over(job):
+            self._callers.setdefault(job.id)
+
     def _follow(self, job: Job, transition: Transition) -> None:
         event, before = transition.event, transition.before
         if isinstance(event, events.CutCounted):
             self._take(job, next(each.calls for each in transition.candidates if each.cut == event.cut))
         elif isinstance(event, events.ExitCounted) and isinstance(before, HAS_EXIT) and before.exit:
             self._take(job, before.exit.calls)
+        self.wake_if_over(job)
         self._end_chain(job, 0)
 
     def _end_chain(self, job: Job, first: int) -> None:
@@ -112,9 +125,12 @@ class QueueCalls:
                 self._context.apply(made, end)
 
     def _take(self, job: Job, calls: Sequence[bytes]) -> None:
-        own = self._context.tables.specs[job.id]
+        to_count = [self._context.tables.specs[job.id]]
+        if _is_chain_over(job):
+            self._recounts.leave(job.id)
+            to_count = []
         for index in range(job.calls_taken, len(calls)):
-            is_counted = self._recounts.have_ended(job.id, [own], lambda: self._callers.setdefault(job.id))
+            is_counted = self._recounts.have_ended(job.id, to_count, lambda: self._callers.setdefault(job.id))
             if self._room_jobs <= 0 or not is_counted:
                 self._context.apply(job, events.CallsLeft(list(calls)))
                 if is_counted:

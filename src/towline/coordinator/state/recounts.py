@@ -2,8 +2,8 @@
 
 Such a job is made only once each file that a single site still has is durable in the stores. It then gets the same
 list of names, in a manifest that also names those files. Whoever asks while a recount is under way shares the next.
-One that fails turns no job away, since the job may never read those files. Nothing is stored, so a new leader starts
-again.
+One that fails, or outlasts `recount_s`, turns no job away, since the job may never read those files. Nothing is
+stored, so a new leader starts again.
 """
 
 from collections.abc import Callable, Iterable
@@ -36,6 +36,7 @@ class _Recount:
     use: DatasetUse
     waiters: dict[str, Callable[[], object]] = field(default_factory=dict)
     ticket: int | None = None
+    ends_by_s: float = 0.0
     copying: Copying | None = None
     doubt: str = ""
     root: Digest = ""  # once it has ended
@@ -69,6 +70,8 @@ class Recounts:
         return all(each.root for each in self._by_waiter.get(waiter, {}).values())
 
     def datasets_for(self, waiter: str, spec: JobSpec) -> list[DatasetUse]:
+        if waiter not in self._by_waiter:
+            return spec.datasets
         return [replace(use, root=self._by_waiter[waiter][use.name, use.root].root) for use in spec.datasets]
 
     def tell_doubts(self, waiter: str, job: Job) -> None:
@@ -94,6 +97,9 @@ class Recounts:
         for recount in list(self._under_way.values()):
             if copying := recount.copying:
                 self._follow_copy(recount, copying)
+            if not recount.root and self._context.now_s >= recount.ends_by_s:
+                recount.doubt = "storing them took too long, so copy them to a second site"
+                self._end(recount, recount.use.root)
         for version in [version for version in self._next if version not in self._under_way]:
             self._under_way[version] = self._next.pop(version)
             self._begin(self._under_way[version])
@@ -114,6 +120,7 @@ class Recounts:
     def _begin(self, recount: _Recount) -> None:
         replication, use = self._replication, recount.use
         recount.ticket = self._context.new_ticket()
+        recount.ends_by_s = self._context.now_s + self._context.timing.recount_s
         self._retention.open_upload(recount.hold, recount.hold)
         sites = [site for site, storage in replication.storage.items() if storage.reachable]
         sites.sort(key=lambda site: replication.storage[site].usage.full)

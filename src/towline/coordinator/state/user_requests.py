@@ -14,6 +14,7 @@ from towline.coordinator.state.dependencies import check_needs
 from towline.coordinator.state.legs import may_outlast_cancel, specs_for_rerun, without_descendants
 from towline.coordinator.state.lifecycle import Lifecycle
 from towline.coordinator.state.machine import events
+from towline.coordinator.state.queue_calls import QueueCalls
 from towline.coordinator.state.records import Job
 from towline.coordinator.state.removals import forget_old_removals, note_removal
 from towline.coordinator.state.removed_side_jobs import side_jobs_to_keep
@@ -46,6 +47,7 @@ class UserRequests:
     replication: Replication
     retention: Retention
     submissions: Submissions
+    queue_calls: QueueCalls
     lifecycle: Lifecycle
     views: Views
     committed_statuses: CommittedStatuses
@@ -142,6 +144,7 @@ class UserRequests:
     def _cancel(self, who: Identity, job: Job) -> None:
         if may_outlast_cancel(self.context, job):
             self.context.apply(job, events.CancelAsked(who.name))
+            self.queue_calls.wake_if_over(job)
             self.context.promise(job.id)
         if self.context.apply(job, events.DeliveryGivenUp()):
             self.context.promise(job.id)

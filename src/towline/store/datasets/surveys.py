@@ -9,6 +9,7 @@ from typing import Any
 from towline.host.tasks import for_each
 from towline.protocol.base import Message
 from towline.protocol.datasets import ListDataset, Listed, Survey, SurveyDataset
+from towline.protocol.jobs import Stored
 from towline.protocol.store import Hold, StoreDatasetFiles
 from towline.store.api import StoreError
 from towline.store.datasets.listing import decode_listed
@@ -62,9 +63,12 @@ class SiteSurvey:
             advance(sum(size_bytes for _, _, size_bytes, with_content in batch if with_content))
 
 
-async def survey_at(fleet: Fleet, site: str, name: str, advance: Callable[[Survey], None], hashes: bool) -> SiteSurvey:
+async def survey_at(
+    fleet: Fleet, site: str, name: str, advance: Callable[[Survey], None], hashes: bool, only: Stored | None
+) -> SiteSurvey:
     """The dataset's name chooses the server, since only that one remembers the hashes."""
-    request, errors = SurveyDataset(name=name, ticket=secrets.token_hex(16), hashes=hashes), list[StoreError]()
+    request = SurveyDataset(name=name, ticket=secrets.token_hex(16), hashes=hashes, only=only)
+    errors = list[StoreError]()
     for server in fleet.ranked(site, name):
         asked = SiteSurvey(fleet, server, Survey())
         try:

@@ -5,6 +5,7 @@ It is only a cache: whatever goes wrong with it, the files are read again.
 
 import contextlib
 import os
+import threading
 from collections.abc import Collection
 from pathlib import Path
 
@@ -32,14 +33,15 @@ class KnownHashes:
     def __init__(self, path: Path) -> None:
         self._path, self._size_bytes, self._saved = path, 0, 0
         self.files: dict[bytes, Hashed] = {}  # by path
+        self._saving = threading.Lock()  # several surveys may share it
         with contextlib.suppress(OSError, msgspec.DecodeError), open(path, "rb") as file:
             for data in read_batches(file):
                 self.files |= (files := msgspec.msgpack.decode(data, type=dict[bytes, Hashed]))
                 self._size_bytes, self._saved = file.tell(), self._saved + len(files)
 
     def add(self, files: dict[bytes, Hashed]) -> None:
-        self.files |= files
-        with contextlib.suppress(OSError):
+        with self._saving, contextlib.suppress(OSError):
+            self.files |= files
             self._path.parent.mkdir(0o700, parents=True, exist_ok=True)
             with open(self._path, "ab") as file:
                 file.truncate(self._size_bytes)
@@ -48,8 +50,8 @@ class KnownHashes:
 
     def keep_only(self, paths: Collection[bytes]) -> None:
         """Does so once most of what has been saved is out of date."""
-        if self._saved > 2 * len(paths):
-            self.files = {path: self.files[path] for path in paths if path in self.files}
-            with contextlib.suppress(OSError):
+        with self._saving, contextlib.suppress(OSError):
+            if self._saved > 2 * len(paths):
+                self.files = {path: self.files[path] for path in paths if path in self.files}
                 replace_file(self._path, batch := framed(msgspec.msgpack.encode(self.files)))
                 self._size_bytes, self._saved = len(batch), len(self.files)

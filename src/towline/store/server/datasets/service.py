@@ -2,21 +2,24 @@
 
 import asyncio
 import os
-from collections import OrderedDict, defaultdict
+from collections import OrderedDict
 from dataclasses import dataclass, field
 from pathlib import Path
+from weakref import WeakValueDictionary
 
 from blake3 import blake3
 
 from towline.host.tasks import batches, for_each
 from towline.protocol.datasets import ListDataset, Listed, ReadDataset, Survey, SurveyDataset
+from towline.protocol.jobs import Stored
 from towline.protocol.store import MAX_DIGESTS, StoreDatasetFiles
 from towline.protocol.transfers import Urgency
 from towline.store.api import Data, StoreError
-from towline.store.datasets.listing import content_id, in_pages
+from towline.store.client import NearestReader
+from towline.store.datasets.listing import content_id, decode_listing, in_pages
 from towline.store.fleet import Fleet
 from towline.store.in_place import PIECE_BYTES
-from towline.store.manifest import unpack_digests
+from towline.store.manifest import load_manifest, unpack_digests
 from towline.store.server.datasets.cache import PieceCache
 from towline.store.server.datasets.hashes import KnownHashes
 from towline.store.server.datasets.pieces import Pieces
@@ -29,7 +32,9 @@ from towline.store.writer import SiteWriter
 
 _ANSWER_WITHIN_S = _TRIM_EVERY_S = 1.0
 _TICKETS_KEPT, _LISTS_KEPT = 10_000, 32
-_HASHING_THREADS = _STORED_AT_ONCE = 8
+_HASHING_THREADS = _STORED_AT_ONCE = _READS_AT_ONCE = 8
+
+_Kind = tuple[str, bool, str]  # a survey's dataset, whether it hashes, and the one version that it looks for, if any
 
 
 @dataclass
@@ -49,12 +54,13 @@ class DatasetService:
         self._pieces = Pieces(fleet, self._places, self._cache)
         self._known: dict[str, KnownHashes] = {}
         self._surveyed: dict[str, Place] = {}
-        # The next two are by dataset, and by whether the survey hashes.
-        self._turns = defaultdict[tuple[str, bool], asyncio.Lock](asyncio.Lock)
-        self._waiting: dict[tuple[str, bool], _Run] = {}
+        self._turns = WeakValueDictionary[_Kind, asyncio.Lock]()
+        self._waiting: dict[_Kind, _Run] = {}
         self._runs: OrderedDict[str, _Run] = OrderedDict()  # by ticket
         self._lists: OrderedDict[str, list[bytes]] = OrderedDict()
         self._hashing = asyncio.Semaphore(_HASHING_THREADS)
+        self._rehashing = asyncio.Semaphore(_HASHING_THREADS)  # for a version, which must not wait behind new files
+        self._reading = asyncio.Semaphore(_READS_AT_ONCE)
         self._trimming: asyncio.Task[None] | None = None
         if fleet.network.deployment.datasets:
             self._start_trimming()
@@ -92,9 +98,10 @@ class DatasetService:
         place = self._surveyed.setdefault(request.name, place_of(self._fleet, request.name))
         place.require_answer()
         if not (run := self._runs.get(request.ticket)):
-            if not (run := self._waiting.get(key := (request.name, request.hashes))):
-                run = self._waiting[key] = _Run(Survey(holders=holders))
-                place.start(lambda: self._take_turn(*key))
+            kind = request.name, request.hashes, request.only.root if request.only else ""
+            if not (run := self._waiting.get(kind)):
+                run = self._waiting[kind] = _Run(Survey(holders=holders))
+                place.start(lambda: self._take_turn(kind, request))
             self._runs[request.ticket] = run
             if len(self._runs) > _TICKETS_KEPT:
                 self._runs.popitem(last=False)
@@ -106,11 +113,12 @@ class DatasetService:
             raise StoreError(str(run.error), run.error.code)
         return run.progress
 
-    async def _take_turn(self, name: str, hashes: bool) -> None:
-        async with self._turns[name, hashes]:
-            run = self._waiting.pop((name, hashes))
+    async def _take_turn(self, kind: _Kind, request: SurveyDataset) -> None:
+        async with self._turns.setdefault(kind, asyncio.Lock()):
+            run, name = self._waiting.pop(kind), request.name
             try:
-                names = await self._list(name, hashes, run.progress)
+                only = await self._sizes_in(request.only) if request.only else None
+                names = await self._list(name, request.hashes, only, run.progress)
                 pages, content = await asyncio.to_thread(lambda: (in_pages(names), content_id(names)))
             except StoreError as error:
                 run.error = error
@@ -125,13 +133,22 @@ class DatasetService:
                 run.progress.list_id, run.progress.content_id, run.progress.pages = list_id, content, len(pages)
             run.ended.set()
 
-    async def _list(self, name: str, hashes: bool, progress: Survey) -> list[Listed]:
+    async def _sizes_in(self, version: Stored) -> dict[bytes, int]:
+        reader = NearestReader(self._fleet, version.sites, self._reading, Urgency.RESTART, lambda: None)
+        try:
+            payload = (await load_manifest(reader.get, version.root)).payload
+            return await asyncio.to_thread(lambda: {each.path: each.size_bytes for each in decode_listing(payload)})
+        except StoreError as error:  # any other code would say that this site has none of the files
+            raise StoreError(f"{self._places.site} cannot read the job's list of files: {error}") from None
+
+    async def _list(self, name: str, hashes: bool, only: dict[bytes, int] | None, progress: Survey) -> list[Listed]:
         top = await in_thread(self._places.top_of, name)
         if hashes and name not in self._known:
-            self._known[name] = await asyncio.to_thread(KnownHashes, self._path / f"{name}.hashes")
+            self._known.setdefault(name, await asyncio.to_thread(KnownHashes, self._path / f"{name}.hashes"))
         with closing(await in_thread(self._places.open_top, name, top)) as at:
-            names = await Surveyor(top, at, self._known[name] if hashes else None, progress).run(self._hashing)
-        if len(names) == 1:
+            surveyor = Surveyor(top, at, self._known[name] if hashes else None, progress, only)
+            names = await surveyor.run(self._hashing if only is None else self._rehashing)
+        if len(names) == 1 and not surveyor.has_left_out:
             raise self._places.seems_unmounted(name, top, "is empty")
         return names
 

@@ -3,7 +3,7 @@
 import asyncio
 import os
 import stat
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 
 from blake3 import blake3
 
@@ -48,9 +48,12 @@ def _batches(files: list[Listed]) -> Iterator[list[Listed]]:
 
 
 class Surveyor:
-    def __init__(self, top: bytes, at: int, known: KnownHashes | None, progress: Survey) -> None:
-        """`at` is a descriptor of `top`. With no `known`, nothing is hashed."""
-        self._top, self._at, self._known, self._progress = top, at, known, progress
+    def __init__(
+        self, top: bytes, at: int, known: KnownHashes | None, progress: Survey, only: Mapping[bytes, int] | None = None
+    ) -> None:
+        """`at` is a descriptor of `top`. With no `known`, nothing is hashed. `only` has a version's sizes by path."""
+        self._top, self._at, self._known, self._progress, self._only = top, at, known, progress, only
+        self.has_left_out = False  # some name that `only` lacks
         self._names, self._to_hash = list[Listed](), list[Listed]()
 
     async def run(self, readers: asyncio.Semaphore) -> list[Listed]:
@@ -71,7 +74,8 @@ class Surveyor:
 
         self._progress.to_hash_bytes = sum(file.size_bytes for file in self._to_hash)
         await for_each(_batches(self._to_hash), hash_batch, _BATCHES_AT_ONCE)
-        await in_thread(lambda: known.keep_only([each.path for each in self._names]))
+        if self._only is None:
+            await in_thread(lambda: known.keep_only([each.path for each in self._names]))
         return self._names
 
     def _walk(self) -> None:
@@ -95,6 +99,9 @@ class Surveyor:
         self._names.sort(key=lambda each: each.path)
 
     def _look(self, at: int, directory: bytes, name: bytes) -> Listed | None:
+        if self._only is not None and directory + b"/" + name not in self._only:
+            self.has_left_out |= name != STATE_NAME
+            return None
         try:
             status = os.lstat(name, dir_fd=at)
         except FileNotFoundError:
@@ -114,7 +121,7 @@ class Surveyor:
         if status.st_size > MAX_FILE_BYTES:
             return _give_up(listed, f"is larger than {MAX_FILE_BYTES >> 30} GiB")
         listed.size_bytes = status.st_size
-        if self._known and status.st_size:
+        if self._known and status.st_size and (self._only is None or self._only[listed.path] == status.st_size):
             if (hashed := self._known.files.get(listed.path)) and hashed.stamp == stamp_of(status):
                 listed.content = digest_of_file(hashed.pieces, status.st_size)
             else:
