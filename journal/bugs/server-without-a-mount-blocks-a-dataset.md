@@ -9,3 +9,5 @@ Noted by a model that read the code, and then shown by a test. A piece's hash ch
 **Cost.** A piece that is really out of reach is asked of each of the site's servers.
 
 **Test.** `test_a_server_that_lacks_the_mount_...` in `tests/store/test_datasets.py`.
+
+Its first test patched a function in the test's own process, while the servers ran in others, and so passed without the fix. It now asks two stand-in servers.

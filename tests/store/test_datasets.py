@@ -29,6 +29,7 @@ from towline.store.api import StoreError, digest_of
 from towline.store.client import StoreClient
 from towline.store.datasets.addresses import ONLY_PIECE, Address
 from towline.store.datasets.listing import encode_listing
+from towline.store.datasets.reading import ask_site
 from towline.store.manifest import load_manifest
 from towline.store.server import site_files
 from towline.store.server.datasets.cache import PieceCache
@@ -145,18 +146,16 @@ async def test_a_site_whose_folder_seems_unmounted_is_out_of_reach_and_not_empty
         assert list((await survey_dataset(stores.client("a"), deployment, "thrice", None)).out_of_reach) == ["a"]
 
 
-async def test_a_server_that_lacks_the_mount_leaves_the_read_to_the_next(data, tmp_path, monkeypatch):
-    stores, open_top, bare = Stores(tmp_path / "home", servers=2, lease_s=2.0), Places.open_top, []
-    stores.home.deployment.datasets = {"era": {"a": str(data)}}
+async def test_a_server_that_lacks_the_mount_leaves_the_read_to_the_next():
+    async def lack(_):
+        raise StoreError("its folder is missing", "unreachable")
 
-    def open_unless_first(places, name, top):
-        bare.append(places)
-        return open_top(places, name, top + b"-away" * (places is bare[0]))
+    async def give(request):
+        return {request.digest: b"westerly"}
 
-    monkeypatch.setattr(Places, "open_top", open_unless_first)
-    async with stores:
-        address = str(Address("era", digest_of(b"westerly"), ONLY_PIECE, b"/winds"))
-        assert await stores.client("a").reader().get(address) == b"westerly"
+    up = {"promptly": lambda answer, _: answer, "is_suspect": lambda: False}
+    fleet = SimpleNamespace(ranked=lambda *_: [SimpleNamespace(fetch=each, **up) for each in (lack, give)])
+    assert await ask_site(fleet, "a", SimpleNamespace(digest="winds")) == b"westerly"
 
 
 @pytest.mark.parametrize(
