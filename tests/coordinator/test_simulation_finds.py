@@ -1,11 +1,14 @@
 """Bugs that a seed found. A change to the code moves every seed, so each is staged here by hand."""
 
 import asyncio
+import contextlib
 import signal
 
 import pytest
 
+from tests.coordinator.test_storage_upkeep import unmount
 from tests.simulation import parts
+from tests.simulation.breach import Breach
 from tests.simulation.replicas import ControlStore
 from tests.simulation.world import TIMING
 from tests.support.scene import Scene
@@ -14,6 +17,7 @@ from towline.coordinator.state.tables import read_meta
 from towline.pilot.lead.cutter import Cutter
 from towline.protocol.causes import DataUnreadable
 from towline.protocol.orders import Broken
+from towline.protocol.stops import StepTooLong
 from towline.site.saved_state import SavedState
 from towline.store.api import StoreError, digest_of
 from towline.store.server.blobs import DiskBlobs
@@ -190,3 +194,44 @@ def test_a_job_that_uses_up_its_block_of_epochs_gets_the_next(monkeypatch):
         scene.until(lambda epoch=epoch: scene.record(job).epoch == epoch and scene.record(job).ranks == "running")
         assert read_meta(scene.control.records).epoch_floor == (epoch - 1) // 2 * 2
         scene.kill_pilots()
+
+
+def fail_once_the_inputs_are_destroyed(checkpoint_every_s):
+    scene = Scene("ab", compute="b")
+    job = scene.submit(steps=200, fails_at=150, retries=1, checkpoint_every_s=checkpoint_every_s)
+    scene.until(lambda: any(gang.steps > 20 for gang in scene.gangs))
+    for site in "ab":
+        unmount(scene, site)
+    scene.until(lambda: scene.record(job).outcome, limit_s=600)
+    scene.settle()
+    return scene, job
+
+
+def test_a_failed_attempt_keeps_its_files_if_nothing_is_left_to_retry_from():
+    scene, job = fail_once_the_inputs_are_destroyed(checkpoint_every_s=1e4)
+    record = scene.record(job)
+    assert (record.outcome, record.retries_used, record.state.loss) == ("failed", 0, None)
+    assert "every copy of its inputs has been destroyed" in str(record.state)
+    assert scene.stores.contents[record.output].state.files[0][0] == 150
+    assert "rank 0 exited with status 1" in scene.story(job)
+
+
+def test_a_failed_attempt_is_retried_from_a_checkpoint_though_its_inputs_are_destroyed():
+    scene, job = fail_once_the_inputs_are_destroyed(checkpoint_every_s=10)
+    assert "every copy of" in scene.story(job)
+    assert (scene.record(job).retries_used, scene.record(job).state.exit_status) == (1, 1)
+
+
+@pytest.mark.parametrize("is_slowed_by_a_fault", [True, False])
+def test_a_step_may_outlast_its_pilots_only_for_a_slow_node(is_slowed_by_a_fault):
+    scene = Scene("ab", compute="b", node_limit=1, max_nodes_per_pilot=1, wall_limit_s=42.0)
+    if is_slowed_by_a_fault:
+        machine = scene.queues["b"].add_machine()
+        machine.sick_with, machine.sick_until_s = "slow", 1e4
+    else:
+        scene.work_of = lambda launch, rank, step: 2.0
+    job = scene.submit(steps=27, own_restarts=True)
+    scene.until(lambda: scene.record(job).outcome)
+    assert isinstance(scene.record(job).state.cause, StepTooLong)
+    with contextlib.nullcontext() if is_slowed_by_a_fault else pytest.raises(Breach, match="reached no checkpoint"):
+        scene.settle()

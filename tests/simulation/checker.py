@@ -24,6 +24,7 @@ if TYPE_CHECKING:
     from tests.simulation.world import World
 
 Advancement = tuple[bool, int, int]
+_LEAST_LOST_RUNS = 3  # whole ones, before a job may fail for too long a step
 
 
 class Checker:
@@ -230,7 +231,16 @@ class Checker:
         longest_s = arguments(spec)[0] * (COMPUTE_S[1] + self._world.transit_s)
         limits_s = filter(None, (site.wall_limit_s for site in self._world.deployment.sites.values()))
         is_named = spec.checkpoint == "files" and isinstance(job.state.cause, StepTooLong)
-        return is_named and any(limit_s < longest_s for limit_s in limits_s)
+        gangs = [gang for gang in self._world.gangs if gang.launch.incarnation.job == job.id]
+        slowed = sum(self._was_slowed_past_its_limit(gang, longest_s) for gang in gangs)
+        return is_named and (any(limit_s < longest_s for limit_s in limits_s) or slowed >= _LEAST_LOST_RUNS)
+
+    def _was_slowed_past_its_limit(self, gang: "Gang", longest_s: float) -> bool:
+        """Whether it did not finish, and what slow machines added to it may explain that."""
+        sites = [self._world.deployment.sites[node.endpoint.site] for node in gang.launch.nodes]
+        slowed_s = longest_s + len(gang.slowed_steps) * COMPUTE_S[1]
+        is_too_long = any(site.wall_limit_s and site.wall_limit_s < slowed_s for site in sites)
+        return is_too_long and gang.steps < arguments(gang.launch.spec)[0]
 
     def _judge_loss(self, job: Job) -> None:
         """A job that has ended without its files has its last step in a checkpoint, or says that it has not."""

@@ -48,6 +48,7 @@ class Gang:
         self.hosted_launches: dict[int, HostedLaunch] = {}
         self.job = launch.user, launch.incarnation.job  # an id that no user was told may be used again
         self.acts = 0
+        self.slowed_steps: set[int] = set()  # those in which a rank computed on a slow machine
 
     def is_of(self, launch: Launch) -> bool:
         """After a lost disk, two launches may share an epoch. So may early ones."""
@@ -142,6 +143,8 @@ class HostedLaunch:
         if not rank.sent and not computed:
             self._computing.add(number)
             compute_s = self._kernel.random.uniform(*COMPUTE_S) * (1 + self.node.machine.has("slow"))
+            if self.node.machine.has("slow") and not is_script:
+                self.gang.slowed_steps.add(rank.steps)
             compute_s *= self.world.work_of(self.launch, number, rank.steps)
             self.computed_s[number] += compute_s
             return self.node.programs.after(compute_s, self._advance, number, True)

@@ -6,6 +6,7 @@
 """
 
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from math import inf
 
@@ -275,7 +276,7 @@ class Incarnations:
         elif active.stall and stood_still_s > timing.patience_s:
             context.apply(job, events.Disturbed(stops.StoodStill(active.stall, timing.patience_s)))
 
-    def await_fences(self, job: Job) -> None:
+    def await_fences(self, job: Job, cannot_rerun: Callable[[Job], stops.StopCause | None]) -> None:
         """Stop goes out at least once, even if no lease can be left."""
         context, active = self._context, self.active[job.id]
         if active.ordered_s == -inf or any(context.now_s <= until_s for until_s in active.fences.values()):
@@ -284,6 +285,7 @@ class Incarnations:
         event = events.RanksGone(any(self._agents.silent_for_s(site) > lease_s for site in active.sites))
         if job.exit and job.exit.failure:
             event.older_site = context.scheduler.older_site(job.id)
+            event.cannot_rerun = cannot_rerun(job)
         if incarnation.started_at is not None:
             pilots = filter(None, (tables.pilots.get(id) or tables.past_pilots.get(id) for id in incarnation.pilots))
             deadline_at = min((pilot.deadline_at for pilot in pilots if pilot.deadline_at), default=inf)

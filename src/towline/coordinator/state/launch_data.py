@@ -38,6 +38,11 @@ class LaunchData:
         if job.exit is None and not self.follow_audits(job) and (cause := self.destroyed(job)):
             self._context.apply(job, events.CannotRun(cause))
 
+    def cannot_rerun(self, job: Job) -> DataDestroyed | TieLost | None:
+        """What `check` would fail the job for, once it had let go of its exit and taken its checkpoints back."""
+        self.follow_audits(job)
+        return None if any(self._replication.holders(each.root) for each in job.missing) else self.destroyed(job)
+
     def destroyed(self, job: Job) -> DataDestroyed | TieLost | None:
         """For a job that has followed the audits."""
         lost = (DataDestroyed(what) for what, root in self._read_by(job) if self._replication.is_lost(root))

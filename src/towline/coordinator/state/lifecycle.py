@@ -130,7 +130,7 @@ class Lifecycle:
             Duty.COUNT_RUN_TIME: self.controls.count_run_time,
             Duty.NOTE_ROOM: incarnations.note_room,
             Duty.WATCH_RANKS: incarnations.watch,
-            Duty.AWAIT_FENCES: incarnations.await_fences,
+            Duty.AWAIT_FENCES: lambda job: incarnations.await_fences(job, data.cannot_rerun),
             Duty.FOLLOW_AUDITS: data.follow_audits,
             Duty.COPY_CUTS: checkpoints.copy_cuts,
             Duty.COMMIT_EXIT: outcomes.commit,

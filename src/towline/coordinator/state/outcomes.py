@@ -33,7 +33,7 @@ class Outcomes:
         """A retry would discard the files of a failed attempt, so it does not wait until a store takes them."""
         has_retry = job.retries_used < self._context.tables.specs[job.id].retries and not job.is_terminating
         failure = stall.failure if isinstance(stall, OutputNotStored) and stall.has_tried_all else None
-        if failure and has_retry and not failure.is_final:
+        if failure and has_retry and not failure.is_final and not self._data.cannot_rerun(job):
             self._context.apply(job, events.Exited(None, [], failure))
 
     def stored_late(self, job: Job, report: CutStored | Exited | Terminated) -> None:

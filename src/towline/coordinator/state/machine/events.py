@@ -99,6 +99,7 @@ class RanksGone(Event):
 
     has_silent_site: bool = False
     older_site: str | None = None  # one of its sites whose processors are older than another's that it may use
+    cannot_rerun: StopCause | None = None  # known only if its program has failed
     ran_s: float = 0.0
     met_wall_limit: bool = False
     # These are about the node of a fault or a failure.

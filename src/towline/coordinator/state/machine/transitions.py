@@ -168,14 +168,19 @@ def _judge_failure(change: Change, exit: Exit, failure: Failure, event: events.R
     excuse = event.sickness and f"{failure.node} is sick ({event.sickness})"
     excuse = "a pilot was lost as it failed" if change.incarnation.disturbed else excuse
     is_excused = bool(excuse) and job.excused_failures < MAX_EXCUSED_FAILURES
+    may_lack_instruction = older_site and failure.exit_status == ILLEGAL_INSTRUCTION and not failure.is_abort
+    would_run_again = is_excused or job.retries_used < retries
+    if event.cannot_rerun and (would_run_again or may_lack_instruction) and not job.is_terminating:
+        change.narrate("lost", f"it cannot run again, after: {failure}")
+        _terminate(change, "failed", event.cannot_rerun)
     if job.is_terminating:
-        if is_excused or job.retries_used < retries:  # the job would have run again, so it has not failed for good
+        if would_run_again:  # so it has not failed for good
             _set_exit(job, replace(exit, failure=None, is_cut_short=True))
     elif is_excused:
         job.excused_failures += 1
         _set_exit(job, None)
         change.narrate("excused", f"{excuse}, so it runs again: {failure}")
-    elif older_site and failure.exit_status == ILLEGAL_INSTRUCTION and not failure.is_abort:
+    elif older_site and may_lack_instruction:
         change.incarnation.lacking_site = older_site  # it keeps off from now on, so this ends when none is left
         _set_exit(job, None)
         change.narrate("excused", f"{older_site} may lack an instruction, so it runs elsewhere: {failure}")
