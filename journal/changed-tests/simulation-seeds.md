@@ -1,6 +1,6 @@
 # Changed checks of the simulation, after new seeds
 
-This awaits a second reader.
+A second reader found the old check wrong for that seed, and the new one the same as before for any job whose own ranks were not slowed.
 
 | Check | Before | Now |
 |---|---|---|
