@@ -11,6 +11,7 @@ from tests.simulation.users import Wish
 from tests.support.scene import Scene
 from towline.coordinator.state.core import Coordinator
 from towline.coordinator.state.delivery_pace import DeliveryPace
+from towline.coordinator.state.retention import Retention
 from towline.protocol import api, waits
 from towline.protocol.base import Refusal
 from towline.protocol.delivery import Delivered
@@ -198,3 +199,13 @@ def test_a_round_names_the_jobs_whose_ledgers_an_earlier_release_has_deleted(sce
     [rerun] = scene.ask(api.Rerun(key="again", ids=[job]), Identity("user", scene.record(job).user))
     named = [(each.output.root, each.is_repeated) for each in scene.next_round(rerun).unlisted]
     assert named == [(scene.record(job).output, True)] * is_old
+
+
+@pytest.mark.parametrize(("for_s", "roots"), [(0.0, 1), (600.0, 2)])
+def test_the_last_round_keeps_nothing_for_a_reader_who_has_just_finished(monkeypatch, for_s, roots):
+    monkeypatch.setattr(Retention, "tick", lambda _: None)  # which would drop the pin a moment later
+    scene = DeliveringScene(monkeypatch)
+    scene.until_checkpoints(job := scene.submit(), 1)
+    scene.ask(api.Pin(id=job, root=scene.record(job).kept[-1].root, for_s=for_s, reader="ls"))
+    scene.until_shown(job, "completed")
+    assert {len(each.roots) for each in scene.rounds if each.closes} == {roots}

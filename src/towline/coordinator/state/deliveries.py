@@ -144,11 +144,12 @@ class Deliveries:
 
     def _begin_round(self, job: Job, progress: _Progress, root: Digest) -> None:
         tables, record = self._context.tables, job.delivery
-        pinned = (pin.root for pin in tables.pins.values() if pin.job == job.id)
+        spec, closes = tables.specs[job.id], _is_clearing(job)
+        # A pin that has been given up stays until the next tick. What the last round keeps for it would stay for good.
+        pinned = (pin.root for pin in tables.pins.values() if pin.job == job.id and (pin.for_s > 0 or not closes))
         roots = list(map(self._replication.stored, dict.fromkeys([root, *(each.root for each in job.kept), *pinned])))
         progress.ticket = ticket = self._context.new_ticket()
         progress.begun, progress.begun_at_s = root, self._context.now_s
-        spec, closes = tables.specs[job.id], _is_clearing(job)
         targets, inputs = self._targets(job), self._replication.stored(spec.inputs)
         rounds = [Round(target=target, ticket=ticket, roots=roots, inputs=inputs, closes=closes) for target in targets]
         for each in rounds:
