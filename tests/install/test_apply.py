@@ -15,7 +15,7 @@ from tests.support.command import TOWLINE, Command
 from tests.support.lab import wait_until
 from tests.support.local_sites import LocalSites
 from towline import admin
-from towline.admin import at_site, rollout, service, upgrading, visit
+from towline.admin import at_site, paused, rollout, service, upgrading, visit
 from towline.admin.accounts import read_accounts, write_accounts
 from towline.admin.requests import Applied, Inspected, Stop, Update, Updated
 from towline.host import supervisor
@@ -173,6 +173,30 @@ def test_a_site_that_is_down_is_started_to_save_the_jobs_or_else_the_edit_is_ref
         settings["sites"]["a"]["agents"][0]["address"] = sites.address()
     with pytest.raises(Refusal, match=r"(?s)storage at b is out of reach.*--no-hold"):
         apply(sites)  # nothing is installed, so b lacks the command that starts it
+    (home.path / "towline").unlink()
+    (home.path / "towline").symlink_to(TOWLINE)
+    apply(sites)
+    sites.finish_jobs(work)
+
+
+def test_a_store_that_has_just_gone_leaves_no_job_held(start, monkeypatch):
+    sites = start("ab")
+    sites.start_jobs("a")
+    work, admins = sites.work_so_far(), Home(sites.towline.home)
+    whole = service.look(admins)
+    supervisor.stop(home := sites.home("b"))
+    old = sites.text()
+    with sites.editing() as settings:
+        settings["sites"]["a"]["agents"][0]["address"] = sites.address()
+    with monkeypatch.context() as patch, pytest.raises(Refusal, match="storage at b is out of reach"):
+        patch.setattr(service, "look", lambda _: whole)  # the coordinator has not noticed yet
+        apply(sites)
+
+    sites.file.write_text(old)
+    with pytest.raises(Refusal, match="recorded at one site only"):  # as when b goes after `apply` has looked
+        paused.vacate(admins, admins, ["a"], print)
+    with pytest.raises(Refusal, match="recorded at one site only"):
+        paused.resume(admins, admins)
     (home.path / "towline").unlink()
     (home.path / "towline").symlink_to(TOWLINE)
     apply(sites)

@@ -77,7 +77,8 @@ def resume(home: Home, running: Home) -> None:
         with Client(running.path) as client:
             for name in present:
                 client.drain(name, draining=False)
-            if ids := {job.id for job in client.jobs(unended=True) if job.held}.intersection(paused.held):
+            # Also those that do not read `held`, since a hold is not shown until it is recorded at two sites.
+            if ids := {job.id for job in client.jobs(unended=True)}.intersection(paused.held):
                 client.release(sorted(ids))
     (home.path / _EARLIER_FILE).unlink(missing_ok=True)
     if left := sorted(set(paused.drained) - set(present)):

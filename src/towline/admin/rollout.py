@@ -196,7 +196,9 @@ class Rollout:
             if self._with_pilots_to_lose():
                 self._tell(f"no job can be saved, so any that runs goes back to a checkpoint: {self._health.silence}")
         elif sites := [name for name in self._change.to_vacate if name not in self._health.without_agent]:
-            if len(set(before.storage_sites) - (absent := self._health.without_store)) < before.copies:
+            stopped = (self._found.keys() - self._running).intersection(before.storage_sites)
+            absent = self._health.without_store | stopped  # the coordinator may not have noticed yet
+            if len(set(before.storage_sites) - absent) < before.copies:
                 obstacle = f"the storage at {', '.join(sorted(absent))} is out of reach"
                 return paused.require_vacant(self._earlier, sites, obstacle)
             self._tell(f"saving and holding the jobs at {', '.join(sites)}")
