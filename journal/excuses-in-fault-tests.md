@@ -62,6 +62,6 @@ The simulation's seed 23, with four events, met a flaw of the harness: it warned
 
 The later changes, to D12, D13, D15, D17, D19, D20 and D27, ran twice in CI's ten campaigns, on a machine with about twice as much work as cores. They also ran in one campaign with a lone coordinator,
 one of 45 full disks, one of `benchmarks.final_check`, and 205 further seeds of the simulation. None raised an alarm. No daemon exited by itself in the records that were searched for that,
-no leg failed and no put was refused, so D17, D19 and D20 rest on reading and on doctored records. No second reader has checked these changes.
+no leg failed and no put was refused, so D17, D19 and D20 rest on reading and on doctored records. A reader who did not write these changes has read them, and found each stricter than before.
 
 A first form of D15 counted any later start of the same rank. Reading showed it unsound: a rank that was frozen before its first note makes that note after the newer gang's.
