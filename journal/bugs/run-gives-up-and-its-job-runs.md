@@ -1,6 +1,6 @@
 # The coordinators pause while a submission waits for its second copy, `run` or `submit` exits 1 with no warning, and the job runs all the same
 
-**Open.** `tests/known_issues/cases/run-gives-up-and-its-job-runs/` shows it.
+**Fixed.** The last three tests of `tests/net/test_leader.py` show it. In the original case `run` now waits on, and exits 0.
 
 Kind: broken promise
 Rank: 3
@@ -12,8 +12,11 @@ Got: It exits 1 with only "no coordinator answers". The job is then made and run
 Cause: `Submission.send` in `client/upload.py` lets the `ConnectionError` of its last `Submit` through unchanged; only `withdraw` adds the advice. Also, `insist` in `find_leader` (`net/leader.py`) counts the time in which a leader held the request against `patience_s`, so a short silence ends the call.
 Repeats: 2 of 2, and once under random faults. One pause of 45 s alone made no job (2 of 2).
 Control: Passes without the pause.
-Avoid: Submit with `--key`, or look in `towline status` before you repeat a submission.
 Made by: not determined
 Found by: a model checking a record of load under faults
 
-It was found by the last check of the final code, and no fix has been tried.
+**Fix.** The time for which a replica holds a request no longer counts against `patience_s`. Holds of under 5 s still do, so that a replica which takes each request and drops it cannot keep a command waiting.
+If the patience does run out, the session adds the doubt for every request that changes something. `rerun`, `branch`, the stand-in for `sbatch`, `put`, `signal`, `cancel` and the rest had all lacked it.
+The wait that follows a confirmed `put`, `cancel`, `hold` or `checkpoint` gave up in the same way if the outage met its first request. It now waits that out too.
+
+**Cost.** The doubt is also stated for a request that never reached a coordinator. Withdrawing the submission was rejected, since that needs the coordinator which does not answer.

@@ -2,11 +2,13 @@
 
 import asyncio
 import contextlib
-from unittest.mock import Mock
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
 
+from towline.client import session
 from towline.client.output import changes
 from towline.embedded import describe_local
 from towline.net import leader
@@ -61,3 +63,77 @@ async def test_a_wait_ends_once_most_replicas_run_another_release(upgraded, repl
 
     with pytest.raises(OtherRelease) if 2 * upgraded > replicas else contextlib.nullcontext():
         assert [jobs[0].state async for jobs in changes(Mock(leader=Mock(call=call)), ["1"])][-1] == "completed"
+
+
+class _Replica:
+    """Holds each request for the next of `holds_s` and loses it, on a clock of its own. With None it is unreachable."""
+
+    def __init__(self, monkeypatch, holds_s):
+        self.now_s, self._holds_s = 0.0, iter(holds_s)
+        self.deployment = Mock(coordinators=[Mock()])
+        loop = SimpleNamespace(time=lambda: self.now_s)
+        monkeypatch.setattr(leader, "asyncio", SimpleNamespace(get_running_loop=lambda: loop, sleep=self._sleep))
+        monkeypatch.setattr(leader, "Channel", lambda *_, **__: Mock(call=self._call))
+        monkeypatch.setattr(session, "Network", lambda *_: self)
+
+    async def _sleep(self, seconds):
+        self.now_s += seconds
+
+    async def dial(self, *_, **__):
+        self._hold_s = next(self._holds_s, "answer")
+        if self._hold_s is None:
+            self.now_s += 5
+            raise TimeoutError("no handshake")
+
+    async def _call(self, *_):
+        if self._hold_s == "answer":
+            return ["1"]
+        self.now_s += self._hold_s
+        raise ConnectionError("it fell silent")
+
+
+@pytest.mark.parametrize(
+    ("holds_s", "is_answered"),
+    [
+        ([40, None, None], True),
+        ([None, 20, None, 20, None, 20, None], True),
+        ([400, *7 * [None]], False),
+        (20 * [2], False),
+    ],
+)
+async def test_the_time_for_which_a_leader_holds_a_request_is_no_outage(monkeypatch, holds_s, is_answered):
+    connection = leader.LeaderConnection(_Replica(monkeypatch, holds_s), patience_s=30)
+    with contextlib.nullcontext() if is_answered else pytest.raises(ConnectionError, match="no coordinator answers"):
+        assert await connection.call(api.GetSites()) == ["1"]
+
+
+@pytest.mark.parametrize(
+    ("message", "doubt"),
+    [
+        (api.Submit(key="k", specs=[], uploaded_to="a"), "the job may start all the same"),
+        (api.Rerun(key="k", ids=["1"]), "the job may start all the same"),
+        (api.Branch(key="k", parent="1", members=[], name="b", root="r"), "the job may start all the same"),
+        (api.Withdraw(key="k", once="k"), "the job may start all the same"),
+        (api.SendSignal(key="k", ids=["1"], number=10), "may take effect all the same"),
+        (api.PutFiles(key="k", ids=["1"], files="f", what="", uploaded_to="a"), "may take effect all the same"),
+        (api.Cancel(ids=["1"]), "may take effect all the same"),
+        (api.Submit(key="k", specs=[], uploaded_to="", dry_run=True), ""),
+        (api.Branch(key="k", parent="1", members=[], name="b"), ""),
+        (api.GetJobs(), ""),
+    ],
+)
+async def test_an_unconfirmed_request_says_that_it_may_take_effect(monkeypatch, message, doubt):
+    _Replica(monkeypatch, [1, *7 * [None]])
+    monkeypatch.setattr(session, "StoreClient", Mock())
+    with pytest.raises(ConnectionError, match="no coordinator answers") as raised:
+        await session.Session(Mock(), Mock(), 30).leader.call(message)
+    assert doubt in str(raised.value) and ("may" in str(raised.value)) == bool(doubt)
+
+
+@pytest.mark.parametrize("is_confirmed", [True, False])
+async def test_the_wait_for_a_confirmed_request_outlasts_an_outage_at_its_start(is_confirmed):
+    job = JobStatus(id="1", state="running", reason=None, ranks=1, incarnations=[], checkpoints=[])
+    answers = [ConnectionError(), api.Changes(cursor="1", jobs=[replace(job, state="cancelled")])]
+    updates = changes(Mock(leader=Mock(call=AsyncMock(side_effect=answers))), ["1"], seen=[job] * is_confirmed)
+    with contextlib.nullcontext() if is_confirmed else pytest.raises(ConnectionError):
+        assert [jobs[0].state async for jobs in updates] == ["cancelled"]

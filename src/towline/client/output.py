@@ -88,7 +88,13 @@ async def changes(
     With `removed_ok`, a job that has been removed is given as it ended, with no files. `seen`: earlier statuses.
     """
     jobs, forgotten, in_outage = {job.id: job for job in seen}, list[JobId](), False
-    news = await session.leader.call(AwaitChange(ids=list(ids), removed_ok=removed_ok or bool(seen)), Changes)
+    request, news = AwaitChange(ids=list(ids), removed_ok=removed_ok or bool(seen)), None
+    while news is None:
+        try:
+            news = await session.leader.call(request, Changes)
+        except ConnectionError as error:
+            if not seen or isinstance(error, OtherRelease):  # with `seen`, the caller's request has been confirmed
+                raise
     while True:
         jobs.update((job.id, job) for job in news.jobs)
         for name, end in news.removed.items():

@@ -10,6 +10,7 @@ from typing import Any
 from towline.host.home import Home
 from towline.net.leader import LeaderConnection
 from towline.net.network import Network
+from towline.protocol import api
 from towline.protocol.api import MOVING_BEHIND_FENCES, GetJobs, GetSites, SiteStatus
 from towline.protocol.base import JobId, Message, Refusal
 from towline.protocol.identity import Identity
@@ -18,6 +19,7 @@ from towline.store.client import StoreClient
 
 _FENCE_TRIES, _FENCE_RETRY_S = 240, 0.5
 _DELAY_S = 4.0
+_CHANGES = (api.Cancel, api.Steer, api.SetPriority, api.SendSignal, api.PutFiles, api.Remove, api.Drain, api.AcceptLoss)
 
 
 def default_home() -> Path:
@@ -43,8 +45,21 @@ def find_person(home: Home, name: str | None = None) -> Identity:
     return people[0]
 
 
+def _doubt_about(request: Message) -> str:
+    """What a user must know if the request got no answer, since a leader may have taken it."""
+    match request:
+        case api.Submit(dry_run=True) | api.Submit(repeat=True) | api.Branch(root=""):
+            return ""
+        case api.Submit() | api.Rerun() | api.Branch() | api.Withdraw():
+            return "the job may start all the same: look in `towline status`, and cancel it if it is not wanted"
+    return "the request may take effect all the same" if isinstance(request, _CHANGES) else ""
+
+
 class _TellingLeader(LeaderConnection):
-    """Calls `on_delay` if the first answer is slow to come. Waits a while for others' jobs to be fenced."""
+    """Calls `on_delay` if the first answer is slow to come, and says if a request with no answer may take effect.
+
+    Waits a while for others' jobs to be fenced.
+    """
 
     on_delay: Callable[[], object] | None = None
 
@@ -60,6 +75,10 @@ class _TellingLeader(LeaderConnection):
                         raise
                 await asyncio.sleep(_FENCE_RETRY_S)
             return await super().call(request, reply)
+        except ConnectionError as error:
+            if doubt := _doubt_about(request):
+                raise type(error)(f"{error}, so {doubt}") from None
+            raise
         finally:
             if timer:
                 timer.cancel()

@@ -185,13 +185,8 @@ class Submission:
 
     async def withdraw(self) -> None:
         """Makes sure that no job comes of this try, or raises."""
-        if self._plan is None:
-            return
-        advice = "the job may start all the same: look in `towline status`, and cancel it"
-        try:
+        if self._plan is not None:
             await self._session.leader.call(Withdraw(key=self._key, once=self._once), list[JobId])
-        except ConnectionError as error:
-            raise ConnectionError(f"{error}, so {advice}") from None
 
     async def _find_needed(self) -> Refusal | None:
         """Puts the needed jobs into the specs. If some are gone, as they may be for a repeat, returns the refusal."""

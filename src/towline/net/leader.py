@@ -14,6 +14,7 @@ from towline.protocol.base import Endpoint, Message, Refusal
 NOT_LEADER = "not_leader"
 _RETRY_S = 0.2
 _SILENCE_S = 2.0  # with replicas, a leader that froze or was cut off must be left well within a failover's 5 s
+_HELD_S = 5.0  # a replica that keeps a request for longer is at work on it, so that time is no outage
 R = TypeVar("R")
 
 
@@ -39,12 +40,16 @@ async def find_leader(
     refusing: set[Endpoint] = set()
     other_releases: list[OtherRelease] = []
     kept: dict[Endpoint, Channel] = {}  # to replicas that do not lead yet. A handshake for each try would swamp them
+    loop = asyncio.get_running_loop()
+    hopeful_s = loop.time()
 
     async def ask(endpoint: Endpoint) -> tuple[Channel, Any]:
+        nonlocal hopeful_s
         if (channel := kept.pop(endpoint, None)) is None or not channel.is_open:
             link = await network.dial(endpoint, role="coordinator", timeout_s=5.0)
             channel = Channel(link, accepts, handler, silence_s=_SILENCE_S if len(replicas) > 1 else None)
         asking.add(endpoint)
+        asked_s = loop.time()
         try:
             return channel, await channel.call(request, reply)
         except BaseException as error:
@@ -55,10 +60,11 @@ async def find_leader(
             raise
         finally:
             asking.remove(endpoint)
+            if (held_s := loop.time() - asked_s) > _HELD_S:
+                hopeful_s = min(hopeful_s + held_s, loop.time())
 
     async def insist(endpoint: Endpoint) -> tuple[Channel, Any]:
-        loop = asyncio.get_running_loop()
-        hopeful_s, waits = loop.time(), growing_waits(_RETRY_S, growth=1.1)
+        waits = growing_waits(_RETRY_S, growth=1.1)
         while patience_s is None or asking or loop.time() - hopeful_s < patience_s:
             try:
                 return await ask(endpoint)
