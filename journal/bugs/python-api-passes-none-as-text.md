@@ -6,4 +6,6 @@
 
 **Fix.** `None` is refused with the variable's name, and any integral number is an id. Taking `None` for "unset" was rejected: it mostly comes from an `os.environ.get` that found nothing, and the job would run without the value in silence.
 
+**Cost.** A job that meant that text, or never read the variable, [is refused too](none-in-env-is-refused.md).
+
 **For users.** A variable that was `None` in Python reached the job as the text "None".

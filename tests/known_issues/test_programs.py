@@ -10,6 +10,7 @@ from tests.known_issues.runner import known_issue
 from tests.other_mpis.installations import MPIS
 from tests.support.lab import site, trace, wait_until
 from tests.support.scenario import compile_into
+from towline.client import Job
 
 PROGRAMS = Path(__file__).with_name("programs")
 
@@ -118,3 +119,13 @@ def test_a_logical_accumulate_takes_a_real_type(two_sites, tmp_path):
 @known_issue("comm-join-fails-across-sites")
 def test_ranks_at_two_sites_join_through_a_socket(two_sites, tmp_path):
     return prints_right(two_sites(), tmp_path / "in", "join.c")
+
+
+@known_issue("none-in-env-is-refused")
+def test_a_job_may_have_none_for_a_variable_that_it_never_reads():
+    try:
+        Job(command="true", ranks=1, env={"UNUSED": None})
+    except ValueError as error:
+        assert "`env` has no value for UNUSED" in str(error)
+        return False
+    return True

@@ -21,6 +21,13 @@ def test_a_model_without_mpi_may_read_its_last_log(towline):
     return passes_the_check(towline, ["-n", "1", "./model.sh"], "may be a copy")
 
 
+@known_issue("tool-in-settings-is-taken-for-a-leg")
+def test_a_model_may_find_the_names_of_its_tools_in_a_file(towline):
+    (towline.cwd / "tools").write_text("plot\n")
+    towline.script("model", 'grep -qx "$1" tools || echo NORMAL END')
+    return passes_the_check(towline, ["-n", "1", "--batch", "--", "sh", "-c", "./model run; ./model plot"], "last leg")
+
+
 @pytest.mark.parametrize("start", ["#!/bin/sh\nset -v", "#!/bin/tcsh -f\nset echo"], ids=["sh", "tcsh"])
 @known_issue("echo-is-taken-for-a-trace")
 def test_a_script_that_traces_with_no_prompt_may_echo_the_text(towline, start):

@@ -354,3 +354,22 @@ async def test_a_tool_may_be_named_in_a_module_or_only_in_compiled_code(rig, ser
     subprocess.run(["cc", "-xc", "-", "-o", serial / "cases"], input=source, text=True, check=True)
     tools = ["./main run; ./main plot", "./cases run; ./cases plot"]
     assert await failures_of(rig, serial, PRINTED, tools, batch=True) == dict.fromkeys(tools)
+
+
+TOOL_LIBRARY = '#include <string.h>\nint is_tool(char *word) { return !strcmp(word, "energy"); }\n'
+
+
+async def test_a_tool_may_be_named_only_in_a_library(rig, serial):
+    def build(name, source, *options):
+        subprocess.run(["cc", "-xc", "-", "-o", name, *options], input=source, text=True, check=True, cwd=serial)
+
+    def model(test):
+        return "#include <dlfcn.h>\nint is_tool(char *);\n" + CASES.replace('!strcmp(argv[1], "energy")', test)
+
+    build("libtools.so", TOOL_LIBRARY, "-shared", "-fPIC")
+    build("linked", model("is_tool(argv[1])"), "-L.", "-ltools", "-Wl,-rpath,$ORIGIN")
+    build("opens", model('((int (*)(char *))dlsym(dlopen("./libtools.so", RTLD_NOW), "is_tool"))(argv[1])'))
+    build("plain", CASES, "-Wl,--no-as-needed", "-lm", "-lgfortran", "-lstdc++")
+    tools = ["./linked run; ./linked energy", "./opens run; ./opens energy"]
+    assert await failures_of(rig, serial, PRINTED, tools, batch=True) == dict.fromkeys(tools)
+    await assert_only_the_model_decides(rig, serial, PRINTED, ["./plain spinup; SAYS=WORDS ./plain main"], batch=True)

@@ -82,7 +82,7 @@ def _make_plain(described: "Command | Job") -> None:
             value = f"{value.total_seconds():f}s"
         elif field == "env" and isinstance(value, Mapping):
             if unset := [name for name, each in value.items() if each is None]:
-                raise ValueError(f"`env` has no value for {unset[0]}. Leave it out, or give it a text")
+                raise ValueError(f"`env` has no value for {unset[0]}. Leave it out, or give it a text such as 'None'")
             value = {name: str(each) for name, each in value.items()}
         elif field == "array" and isinstance(value, list):
             value = ",".join(map(str, value))

@@ -1,0 +1,17 @@
+# The success check fails a sound job whose model runs again as a tool that only a file of settings names
+
+**Open.** `tests/known_issues/test_steps.py` shows it.
+
+Kind: failure
+Rank: 3
+Area: Ends
+Trigger: `./model run; ./model plot` without a launcher. The program holds the success text, loads no code of its own, and finds the word `plot` only in a file that it reads.
+Expected: It completes, as under `1d6c495b`.
+Got: It fails, since "its last leg" did not give the text.
+Cause: `are_case_names` in `pilot/lead/case_names.py` takes a word that the program lacks for the name of a case.
+Repeats: every time
+Avoid: Run the tool in `--after`.
+Made by: [the fix for unlike legs](unlike-serial-leg-passes-success-check.md)
+Found by: the model that made that fix
+
+Searching the files that the run has read was rejected, by reasoning. That is just where the names of cases stand, so `./model spinup; ./model main` would again complete after a fatal error.
