@@ -15,4 +15,4 @@ Control: If the file stays open, the second member reads `FAILED`.
 Made by: 59b3d785
 Found by: a model testing the newest fixes
 
-**Fix.** The log's records are taken in parts, each up to the next such `open`, so that earlier writes are judged without it. A new file that is opened at its end and then rewound [is still joined](rewound-fortran-files-are-joined.md).
+**Fix.** The log's records are taken in parts, each up to the next such `open`, so that earlier writes are judged without it. A new file that is opened at its end and then rewound [needed more](rewound-fortran-files-are-joined.md).

@@ -197,6 +197,9 @@ __attribute__((noinline)) long note_listing(struct call *call, struct entry *dir
 __attribute__((noinline)) long note_status_seen(struct call *call, struct entry *entry);
 __attribute__((noinline)) void note_use(const struct call *call, long result);
 __attribute__((noinline)) void note_link_followed(int at, const char *path);
+/* Set once the process has logged that Fortran opened a file at its end. Only then is the second to be called. */
+extern int has_opened_to_append;
+void note_rewound_by_fortran(int fd);
 /* disarmed.c. The call is in its *at form. */
 int is_an_action(const struct call *call);
 /* fortran.c. Set while the thread is in an `open` statement that is to go to the end of its file. */

@@ -1,5 +1,5 @@
 /* gfortran opens a file with `position='append'` by the same calls as one that it writes from its start. So the `open`
- * statement itself is looked at. */
+ * statement itself is looked at. So are `rewind` and `backspace`, which make no call in an empty file. */
 #include "call.h"
 #include <dlfcn.h>
 #include <link.h>
@@ -52,4 +52,31 @@ EXPORT void _gfortran_st_open(struct open_statement *given) {
     open_unit(given);
     opens_to_append = 0;
     if (scope != RTLD_NEXT) dlclose(scope);
+}
+
+/* A file that is empty on disk may have rows in the runtime's buffer. */
+static void note_rewind(void *scope, int32_t unit) {
+    int32_t (*descriptor_of)(int32_t *) = dlsym(scope, "_gfortran_fnum_i4");
+    void (*flush)(int32_t *) = dlsym(scope, "_gfortran_flush_i4");
+    int fd = descriptor_of && flush ? descriptor_of(&unit) : -1;
+    struct stat status;
+    if (fd < 0 || SYS(fstat, fd, &status) || status.st_size || !S_ISREG(status.st_mode)) return;
+    flush(&unit);
+    note_rewound_by_fortran(fd);
+}
+
+/* Every statement begins with the flags and the unit. */
+static void go_back(const char *name, struct open_statement *given, void *caller) {
+    void *scope = scope_of(caller);
+    void (*known)(struct open_statement *) = dlvsym(scope, name, "GFORTRAN_8");
+    void (*carry_out)(struct open_statement *) = known ?: dlsym(scope, name);
+    carry_out(given);
+    if (known && has_opened_to_append) note_rewind(scope, given->unit);
+    if (scope != RTLD_NEXT) dlclose(scope);
+}
+
+EXPORT void _gfortran_st_rewind(struct open_statement *given) { go_back(__func__, given, __builtin_return_address(0)); }
+
+EXPORT void _gfortran_st_backspace(struct open_statement *given) {
+    go_back(__func__, given, __builtin_return_address(0));
 }

@@ -99,7 +99,15 @@ long note_status_seen(struct call *call, struct entry *entry) {
     return is_by_name && listing_generation != descriptor_generation() + 1 ? log_tested(call, entry) : 0;
 }
 
-enum finding { TESTED, OPENED, REWOUND, OPENED_SOURCE, EXECUTED };
+enum finding { TESTED, OPENED, REWOUND, OPENED_SOURCE, EXECUTED, REWOUND_BY_FORTRAN };
+
+int has_opened_to_append;
+
+/* Only in an empty file does a write after a `rewind` look like an append. There the order of the two must be kept. */
+static long log_to_append(struct call *call, struct entry *entry, int is_empty) {
+    has_opened_to_append = 1;
+    return is_empty ? log_use(call, entry, TO_APPEND, 0, "") : log_unless_recent(call, entry, TO_APPEND, 0, "");
+}
 
 static long on_found(struct call *call) {
     struct stat status;
@@ -107,8 +115,9 @@ static long on_found(struct call *call) {
     struct entry *entry = file_table_find(file_table, status.st_dev, status.st_ino);
     if (!entry || entry->flags & OUTSIDE) return 0;
     enum finding how = call->arg[3];
+    if (how == REWOUND_BY_FORTRAN) return status.st_size ? 0 : log_use(call, entry, TO_APPEND, WAS_REWOUND, "");
     int is_to_append = (how == OPENED || how == REWOUND) && opens_to_append;
-    long verdict = is_to_append ? log_unless_recent(call, entry, TO_APPEND, 0, "") : 0;
+    long verdict = is_to_append ? log_to_append(call, entry, !status.st_size) : 0;
     if (verdict || entry->id >= MOST_INPUTS) return verdict;
     if (how == TESTED) return log_tested(call, entry);
     if (!S_ISREG(status.st_mode) || is_known_source(entry)) return 0;
@@ -123,6 +132,8 @@ static long on_found(struct call *call) {
 static void note_found(int at, const char *path, int flags, enum finding how) {
     run(&(struct call){.arg = {at, (long)path, flags, how}}, on_found);
 }
+
+void note_rewound_by_fortran(int fd) { note_found(fd, "", AT_EMPTY_PATH, REWOUND_BY_FORTRAN); }
 
 void note_link_followed(int at, const char *path) {
     if (listing_generation != descriptor_generation() + 1) note_found(at, path, AT_SYMLINK_NOFOLLOW, TESTED);

@@ -98,3 +98,20 @@ def test_fortran_appends_only_from_that_open_on_and_may_end_with_endfile(jobs, s
     first, second = jobs.submit("./add"), jobs.submit(f"{GATE}; ./add")
     assert jobs.outcome(first) == jobs.outcome(jobs.let_end(second)) == ("COMPLETED", "")
     assert jobs.sh(f"cat {name}").split().count("7") == (rows or 1)
+
+
+@pytest.mark.parametrize(
+    ("steps", "rows"),
+    [
+        ("rewind(9); write(9, *) 7", 1),
+        ("backspace(9); write(9, *) 7", 1),
+        ("write(9, *) 7; rewind(9); read(9, *) i", 2),
+        ("rewind(9); close(9); open(9, file='new', position='append'); write(9, *) 7", 2),
+    ],
+)
+def test_fortran_does_not_append_to_an_empty_file_that_it_has_rewound(jobs, steps, rows):
+    (jobs.towline.cwd / "add.f90").write_text(f"open(9, file='new', position='append')\n{steps}\nend\n")
+    jobs.sh("gfortran add.f90 -o add")
+    first, second = jobs.submit("./add"), jobs.submit(f"{GATE}; ./add")
+    assert jobs.outcome(first) == jobs.outcome(jobs.let_end(second)) == ("COMPLETED", "")
+    assert jobs.sh("cat new").split() == ["7"] * rows

@@ -95,10 +95,10 @@ class Uses:
         return joined_sights([self.sights]) if self.keeps_reads else None
 
     def split_at_appends(self, records: Sequence[Record]) -> Iterator[Sequence[Record]]:
-        """What was written to a file before Fortran first opened it at its end must be taken before that is known."""
+        """What was written to a file before Fortran opened it at its end, or rewound it, is judged without that."""
         start = 0
         for at, record in enumerate(records) if self.keeps_reads else ():
-            if record[0] == TO_APPEND | TIMED and record[1] not in self.sights.appending:
+            if record[0] == TO_APPEND | TIMED:
                 yield records[start:at]
                 start = at
         yield records[start:] if start else records
@@ -109,6 +109,8 @@ class Uses:
         for kind, file_id, start, _, time_ns, _, _, program in records if self._notes_reads else ():
             if kind == FOUND | TIMED and is_input(file_id):
                 self._note_found(input_index(file_id), start, program, time_ns)
+            elif kind == TO_APPEND | TIMED and start == WAS_REWOUND:
+                self.sights.appending.discard(file_id)
             elif kind == TO_APPEND | TIMED:
                 self.sights.appending.add(file_id)
             elif kind == FIRST_READ | TIMED and file_id not in overwritten:
