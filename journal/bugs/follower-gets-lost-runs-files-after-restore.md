@@ -10,7 +10,7 @@ Found by a model testing the operator's side. It came with the receipts' marks, 
 
 A file that only the lost run had made or changed at first still passed for the user's. The record of fetches says which job wrote each file, so a submission now lists a lost run's untouched files in `Tree.from_checkpoints`, and the follower gets what the run that counts has left there. The fetch of the new run moves that list to the receipts, since the record cannot tell the two runs apart afterwards. The files stay in the user's directory.
 
-The merge had skipped such a path if an earlier leg had written it, and so left the undone version in place. That was so for a fetched checkpoint too, and is mended for both. [A remainder](follower-lacks-file-that-lost-run-removed.md) is open.
+The merge had skipped such a path if an earlier leg had written it, and so left the undone version in place. That was so for a fetched checkpoint too, and is mended for both. [Removals](follower-lacks-file-that-lost-run-removed.md) needed more, and [rows in a shared table](follower-reads-rows-of-lost-run.md) are open.
 
 **Cost.** A submission with a dependency asks for the statuses of up to 200 earlier jobs that have come back, since the named job may have had one that ran again. Older ones are not asked about.
 

@@ -1,19 +1,15 @@
 # A job runs again after a restore, and a job that follows it silently lacks a file that only its lost run removed
 
-**Open.** `tests/known_issues/cases/follower-lacks-file-that-lost-run-removed/` shows it.
+Found by a model that fixed [the files that a lost run has made](follower-gets-lost-runs-files-after-restore.md).
 
-Kind: wrong answer
-Rank: 3
-Area: Chains
-Promise: `docs/batch-scripts.md`: after a restore, a follower "gets the new run's versions".
-Trigger: A job removes an input, and the stand-ins or `run` apply that to the directory. A backup is restored, and the job ends again without removing it. Rows that only the lost run added to a table that others have added to stay likewise.
-Expected: A follower reads that input, or fails.
-Got: It completes without it.
-Cause: The record of fetches (`client/fetching/record.py`) lists the files that were written, and not those that were removed. So the absence passes for the user's removal.
-Repeats: 1 of 1
-Control: If the lost run does not come back, the follower reads the file.
-Avoid: After a restore, fetch each job that ran again before you submit its followers.
-Made by: no fix
-Found by: a model that fixed [the files that a lost run has made](follower-gets-lost-runs-files-after-restore.md)
+**How it showed.** A job removed an input, and the stand-ins applied that to the directory. A backup was restored, and the job ended again without removing it. A follower completed without the file.
 
-**Options.** Giving the follower every missing input of a job that ran again would undo the user's own removals, which is a wrong answer too. A fix needs each fetch to record its removals, and the inputs to carry them. That was not built.
+**Cause.** Fetches recorded what they wrote, and not what they removed. So the absence passed for the user's removal.
+
+**Fix.** The receipts record what each job's fetch removes, before it does. A submission lists those of a lost run's paths that are still absent in `Tree.from_checkpoints`, and the follower gets what the run that counts has there. A file that only a checkpoint lacked had the same fault, and the same fix. The user's own directory does not get the file back. [A lost run's rows](follower-reads-rows-of-lost-run.md) are still open.
+
+**Other options.** Giving the follower every missing input of a job that ran again would undo the user's own removals.
+
+**Cost.** A fetch that removes something writes the receipts once more. They keep the removals of the job that was fetched last, and of the newest others up to 100,000 paths. Older ones pass for the user's.
+
+**Test.** `test_a_follower_gets_what_only_a_lost_run_has_removed` and the two tests after it, in `tests/client/test_marks.py`.

@@ -6,7 +6,7 @@
 
 **Fix.** It also records how much each earlier ancestor had made, from the checkpoints that the branches in between started from. Two jobs share their lines up to where the first of them left their nearest common ancestor (`store/tree_branches.py`). That one rule also covers siblings, a parent, and a grandparent.
 
-If a branch in between has been removed, its checkpoint is gone. The follower then fails and names the file, unless the bounds that are known settle it, or the file is a script's log.
+If a branch in between has been removed, its checkpoint is gone. The follower then fails and names the file, unless the bounds that are known settle it, or the file is a script's log. That [turned sound followers away](follower-of-cousins-fails-for-spin-ups-file.md) at first.
 
 | Option | Why not |
 |---|---|

@@ -297,6 +297,40 @@ async def test_a_follower_lacks_what_only_a_lost_run_had(top, mirrors, fetches_a
     assert sizes == {b"edited": 5, b"own": 5, b"namelist": 3, b"result": 3}
 
 
+@pytest.mark.parametrize("fetches_again", [False, True])
+async def test_a_follower_gets_what_only_a_lost_run_has_removed(top, fetches_again):
+    start = "mkdir obs; echo 1 | tee obs/a twice users edited"
+    lost, again = "mv obs kept; mv edited twice kept", "mv kept/edited .; rm kept/twice; mv kept obs"
+    job = await played(top, start, lost, again)
+    output = job.versions.pop()
+    (job.directory / "users").unlink()
+    await fetch(job, status=status_of(job, ended_at=2.0), mirrors=True, replays=True)
+    shell(job.directory, "echo mine >edited")
+    job.versions.append(output)
+    if fetches_again:
+        await fetch(job, status=status_of(job, ended_at=3.0), mirrors=True, replays=True)
+    assert await followers_sizes(job, received(job, ended_at=3.0)) == {b"edited": 5, b"obs": None, b"obs/a": 2}
+
+
+async def test_a_follower_gets_what_only_a_checkpoint_has_lacked(top):
+    job = await played(top, "echo 1 >input", "mv input kept", "mv kept input")
+    output = job.versions.pop()
+    await fetch(job, status=status_of(job, "running"), mirrors=True)
+    assert files_in(job.directory) == {"kept": "1"}
+    job.versions.append(output)
+    assert await followers_sizes(job, received(job, ended_at=3.0)) == {b"input": 2}
+
+
+async def test_a_file_that_the_new_run_has_brought_back_stays_away_if_the_user_removes_it(top):
+    job = await played(top, "echo 1 >input", "rm input", "echo 22 >input")
+    output = job.versions.pop()
+    await fetch(job, status=status_of(job, ended_at=2.0), mirrors=True, replays=True)
+    job.versions.append(output)
+    await fetch(job, status=status_of(job, ended_at=3.0), mirrors=True, replays=True)
+    (job.directory / "input").unlink()
+    assert await followers_sizes(job, received(job, ended_at=3.0)) == {}
+
+
 @pytest.mark.parametrize("by_lost_run", [False, True])
 async def test_a_follower_gets_an_earlier_legs_version_of_a_file_whose_change_was_undone(top, by_lost_run):
     job = await played(top, "echo dt > state", "mv state kept; echo trial > state", "mv kept state")

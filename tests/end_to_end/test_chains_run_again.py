@@ -266,3 +266,23 @@ def test_a_follower_of_branches_of_branches_gets_each_ancestors_lines_once(me, t
     assert analysis() == ["east", "east1", "east2", "spinup", "west", "west1"]
     me("remove", *middle.values())
     assert "which of its lines" in analysis(status=1)
+
+
+def test_a_follower_of_cousins_needs_no_branch_in_between_for_the_files_that_are_not_in_doubt(me, tmp_path):
+    turn = "until [ -e gate ]; do sleep 0.2; done; echo row >>$(cat gate); cat gate; rm gate"
+    (me.cwd / "model").write_text(f"#!/bin/sh\n#SBATCH -n 1\necho spinup | tee -a table; {turn}; {turn}\n")
+
+    def branch(parent, name, seen):
+        wait_until(lambda: me("checkpoint", parent) and seen in me("logs", parent).stdout, 300)
+        (tmp_path / "gate").write_text(name + "\n")
+        return me("branch", parent, "--file", f"{tmp_path}/gate:gate").stdout.strip()
+
+    began(me, root := me("submit", "model").stdout.strip())
+    middle = {name: branch(root, name, "spinup") for name in ("east", "west")}
+    me("cancel", root)
+    ends = [branch(job, name + "1", name) for name, job in middle.items()]
+    me("cancel", *middle.values()), me("wait", *ends), me("remove", *middle.values())
+    for followed in (ends, [root, ends[0]]):
+        scripts(me, analysis=f"#SBATCH -d afterany:{':'.join(followed)}\ncat table east")
+        me("wait", job := me("submit", "analysis").stdout.strip())
+        assert printed(me, job) == ["spinup", "row"]

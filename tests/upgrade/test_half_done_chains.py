@@ -72,8 +72,9 @@ sbatch -Q -J leg$(($1 + 1)) leg $(($1 + 1))
 """
 
 
+@pytest.mark.parametrize("removed", ["side1", "leg1"])
 @pytest.mark.parametrize("commit", ["1d6c495b"])
-def test_later_jobs_get_the_side_jobs_and_lack_the_checkpoints_from_before_the_upgrade(old, new, hurry):
+def test_later_jobs_get_the_side_jobs_and_lack_the_checkpoints_from_before_the_upgrade(old, new, hurry, removed):
     def states():
         return {each["name"]: each["state"] for each in json.loads(old("status", "--json").stdout)}
 
@@ -98,7 +99,7 @@ def test_later_jobs_get_the_side_jobs_and_lack_the_checkpoints_from_before_the_u
     (new.cwd / "look").write_text(f"#!/bin/sh\n#SBATCH -n 1 -J look -d afterok:{third}\necho par[t] tm[p] edite[d]")
     try:
         new("up")
-        new("remove", "side1")
+        new("remove", removed)
         hurry.touch()
         new("release", third)
         new("wait", third)

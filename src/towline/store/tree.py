@@ -183,7 +183,7 @@ class Tree(msgspec.Struct):
     looks: dict[bytes, int] = {}  # when it last looked in vain for each path, or WAS_PUT. See `looks.py`
     reads: dict[int, int] = {}  # when a batch script's job last began to read each input, by its index in the inputs
     sights: Sights | None = None
-    # In submitted inputs only: the absolute paths that are as a checkpoint or a lost run left them, each with its job.
+    # In submitted inputs only: the absolute paths that are, or are gone, as a job's checkpoint or lost run left them.
     from_checkpoints: dict[bytes, int] = {}
     # Likewise: what an earlier release has fetched, and is gone since. Each has its time and size, or -1 for a link.
     removed_since_fetch: dict[bytes, tuple[int, int]] = {}

@@ -119,8 +119,8 @@ class Merge:
     ) -> None:
         """Changes only `own`. A giver that nobody has named stops no job: in a clash, `own` keeps what it has.
 
-        `followed` are all the jobs that `own` is being merged with. `tries` are what those of `fetched_tries` have
-        left, as far as that is still stored.
+        `followed` are all the jobs that `own` is being merged with. `tries` are what some of the giver's earlier
+        tries and ancestors have left: at least those of `fetched_tries` that it is a rerun of, if they are stored.
         """
         self._followed, self._tries = followed, tries or {}
         self._own, self._other, self._giver, self._is_named = own, other, giver, is_named
@@ -364,7 +364,15 @@ class Merge:
         if not (ours or write.inherited):
             return write
         parents = ChainMap(self._other.lineage.parents, ours)
-        rest, is_certain = less_shared(write, mine.writes if mine else [], self._ours.at(path).has, parents)
+
+        def has_lines_of(job: int) -> bool:
+            return self._ours.at(path).has(job) and self._may_have_written(job, path)
+
+        rest, is_certain = less_shared(write, mine.writes if mine else [], has_lines_of, parents)
+        if not is_certain and write.inherited and look_of(self._own.at(path)) == look_of(self._other.at(path)):
+            begun, inherited = write.inherited
+            if write.end - write.start == inherited - begun:  # the two have that version from one ancestor
+                return replace(write, start=write.end, inherited=(inherited, inherited))
         if not (is_certain or theirs.is_log):
             raise self._in_doubt(path, write, "which of its lines are those of a job that it stems from")
         return rest
@@ -477,15 +485,22 @@ class Merge:
         So it is with the changes of a run that a restore has undone.
         """
         own, other = self._own, self._other
-        for path, job in sorted(own.from_checkpoints.items() if not own.is_result else (), reverse=True):
+        paths = []
+        for path, job in sorted(own.from_checkpoints.items() if not own.is_result else ()):
             is_decided = path in own.history or path in own.filled or path in other.filled
-            if job not in other.had or is_decided or not other.files.travels(path):
-                continue
+            if job in other.had and not is_decided and other.files.travels(path):
+                paths.append(path)
+        for path in reversed(paths):
             if path in own.files.entries and not own.files.names_in(path):
                 if not (there := other.at(path)):
                     own.files.remove(path)
                 elif look_of(there) != look_of(own.at(path)):
                     own.files.put(path, there)
+        for path in paths:
+            parent = path.rpartition(b"/")[0]
+            has_place = parent == own.files.directory or isinstance(own.files.entries.get(parent), Directory)
+            if has_place and path not in own.files.entries and (there := other.at(path)):
+                own.files.put(path, there)
 
     def _remove_forgotten(self) -> None:
         """Deals with the files that may be left from a job whose successor's removal the other has forgotten."""

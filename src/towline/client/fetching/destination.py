@@ -188,7 +188,7 @@ async def write_job(
 
 
 def _note_lines(part: Part, view: View, planner: Planner, plan: Plan, arrival: Arrival | None) -> None:
-    """Records whose lines the plan is about to bring, by appending them or within a whole file."""
+    """Records whose lines the plan is about to bring, by appending or within a whole file, and what it removes."""
     if not (arrival and part.status):
         return
     carried, begun_again, has_lines = dict[bytes, list[int]](), [], False
@@ -208,9 +208,12 @@ def _note_lines(part: Part, view: View, planner: Planner, plan: Plan, arrival: A
         arrival.begin(carried, begun_again)
     if part.status.state not in ENDED:
         made = (each for each in plan.directories if each.path in planner.wanted and not plan.found[each.path])
-        others: dict[bytes, Directory | File | Symlink] = {each.path: each for each in made}
+        others: dict[bytes, Directory | File | Symlink | None] = dict.fromkeys(plan.removals)
+        others.update((each.path, each) for each in made)
         others.update((link.path, link) for link in plan.links)
         arrival.note_checkpoint(others | {real: step.file for step in plan.files for real in step.names})
+    elif plan.removals:
+        arrival.note_removals(plan.removals)
     if not planner.is_run:
         _note_undone(planner, plan, arrival)
 

@@ -46,10 +46,11 @@ from towline.store.tree_scan import STAMP_NAME
 RECEIPTS_VERSION = 1
 _SUFFIX = ".receipts"
 _MOST_KEPT = 20_000  # for one directory
+_MOST_REMOVALS = 100_000  # likewise, besides those of the newest job
 _STAMP_ATTRIBUTE = "user.towline.fetched"
 _BEYOND_ALL_IDS = 2**62
 
-_Left = dict[bytes, tuple[int, Directory | File | Symlink]]  # by path: a job, and what its fetch has left there
+_Left = dict[bytes, tuple[int, Directory | File | Symlink | None]]  # by path: a job, and what its fetch has left there
 
 
 class Had(enum.IntEnum):
@@ -81,6 +82,7 @@ class _Marks(msgspec.Struct):
     from_checkpoints: _Left = {}  # also from lost runs of those that `ran_again`
     ran_again: set[int] = set()  # after a restore, though they had come back before it
     with_lost_lines: set[bytes] = set()  # the files to which those, or jobs after them, may have added in the lost run
+    removed: dict[int, set[bytes]] = {}  # by ended job: the paths that its fetch has removed
 
     def had(self, job: int) -> Had:
         return self.jobs[job].had if job in self.jobs else Had.NOTHING if job >= self.since else Had.UNKNOWN
@@ -96,6 +98,7 @@ class _Marks(msgspec.Struct):
         self.jobs = {job: mark for job, mark in self.jobs.items() if job not in jobs}
         self.carried = {real: left for real, ids in self.carried.items() if (left := ids - jobs)}
         self.ran_again -= jobs
+        self.removed = {job: paths for job, paths in self.removed.items() if job not in jobs}
         self.from_checkpoints = {real: each for real, each in self.from_checkpoints.items() if each[0] not in jobs}
 
     def doubt_older_than(self, jobs: Iterable[JobStatus]) -> None:
@@ -105,6 +108,7 @@ class _Marks(msgspec.Struct):
             newest_at = max(newest_at, times.get(id, 0.0))
             if id in self.jobs and self.jobs[id].submitted_by_at < newest_at:
                 self.jobs[id] = _Mark(Had.UNKNOWN, newest_at)
+                self.removed.pop(id, None)
                 for ids in self.carried.values():
                     ids.discard(id)
 
@@ -229,9 +233,10 @@ def _bare(entry: Directory | File | Symlink) -> Directory | File | Symlink:
     return msgspec.structs.replace(entry, extents=[]) if isinstance(entry, File) else entry
 
 
-def _left_by_lost_runs(directory: bytes, deployment: str, jobs: Collection[int]) -> _Left:
+def _left_by_lost_runs(directory: bytes, deployment: str, marks: _Marks, jobs: Collection[int]) -> _Left:
     """To the run that counts, the output of one that a restore has undone is like a checkpoint."""
-    left, ids = _Left(), {str(job): job for job in jobs}
+    left: _Left = {real: (job, None) for job in sorted(jobs, reverse=True) for real in marks.removed.get(job, ())}
+    ids = {str(job): job for job in jobs}
     for real, each in (written_by_runs(directory) | load_record(directory).written).items() if jobs else ():
         if (job := ids.get(each.job.partition(" ")[0])) and each.deployment == deployment and not each.is_merged:
             left[real] = job, _bare(each.entry)
@@ -244,21 +249,24 @@ def left_by_checkpoints(
     directories: Iterable[bytes], deployment: str, received: Mapping[bytes, Received]
 ) -> dict[bytes, int]:
     """As in `Tree.from_checkpoints`. `received` is by directory."""
-    left = {}
+    left = dict[bytes, int]()
     for directory in directories:
         lost_runs = ids_in(received[directory].lost_runs if directory in received else ())
-        marked = _marks_in(directory, deployment, ()).from_checkpoints
-        for real, (job, entry) in (marked | _left_by_lost_runs(directory, deployment, lost_runs)).items():
-            with contextlib.suppress(OSError):
-                status = os.lstat(real)
-                if isinstance(entry, Directory):
-                    is_untouched = stat.S_ISDIR(status.st_mode)
-                else:  # some file systems keep only whole seconds
-                    times_ns = entry.mtime_ns, entry.mtime_ns - entry.mtime_ns % 10**9
-                    is_untouched = any(is_as(entry, each, status, real) for each in times_ns)
-                if is_untouched:
-                    left[real] = job
+        marks = _marks_in(directory, deployment, ())
+        marked = marks.from_checkpoints | _left_by_lost_runs(directory, deployment, marks, lost_runs)
+        left |= {real: job for real, (job, entry) in marked.items() if _is_untouched(real, entry)}
     return dict(sorted(left.items()))
+
+
+def _is_untouched(real: bytes, entry: Directory | File | Symlink | None) -> bool:
+    try:
+        status = os.lstat(real)
+        if entry is None or isinstance(entry, Directory):
+            return entry is not None and stat.S_ISDIR(status.st_mode)
+        times_ns = entry.mtime_ns, entry.mtime_ns - entry.mtime_ns % 10**9  # some file systems keep only whole seconds
+        return any(is_as(entry, each, status, real) for each in times_ns)
+    except OSError:
+        return entry is None
 
 
 def ids_in(spans: Iterable[tuple[int, int]]) -> set[int]:
@@ -302,8 +310,9 @@ class Arrival:
                 marks.with_lost_lines.update(real for real, ids in marks.carried.items() if not later.isdisjoint(ids))
                 marks.with_lost_lines.update(*(receipts.jobs.get(f"{self._deployment}{id}", ()) for id in later))
                 marks.ran_again.update(again)
-                marks.from_checkpoints |= _left_by_lost_runs(self._directory, self._deployment, again)
+                marks.from_checkpoints |= _left_by_lost_runs(self._directory, self._deployment, marks, again)
                 for id in again:
+                    marks.removed.pop(id, None)
                     marks.jobs[id].ended_by_at = ends_at[id]
             return set() if marks.ran_again.isdisjoint(ends_at) else set(marks.with_lost_lines)
 
@@ -335,11 +344,19 @@ class Arrival:
             for real, ids in carried.items():
                 marks.carried.setdefault(real, set()).update(ids)
 
-    def note_checkpoint(self, entries: Mapping[bytes, Directory | File | Symlink]) -> None:
-        """Call it before these are written. The job may yet remove them, and its output would not show that."""
+    def note_checkpoint(self, entries: Mapping[bytes, Directory | File | Symlink | None]) -> None:
+        """Call it before these are written or removed. The job may undo that, and its output would not show it."""
         with self._changing() as (_, marks):
             for real, entry in entries.items():
-                marks.from_checkpoints[real] = int(self._job.id), _bare(entry)
+                marks.from_checkpoints[real] = int(self._job.id), entry and _bare(entry)
+
+    def note_removals(self, paths: Iterable[bytes]) -> None:
+        """Call it before these are removed. After a restore, the job may end again without removing them."""
+        with self._changing() as (_, marks):
+            marks.removed.setdefault(own := int(self._job.id), set()).update(paths)
+            excess = sum(map(len, marks.removed.values())) - _MOST_REMOVALS
+            for id in sorted(marks.removed.keys() - {own}):
+                excess -= len(marks.removed.pop(id)) if excess > 0 else 0
 
     def undo(self, writers: Iterable[int]) -> None:
         """Call it before the job's files go over later ones, which the fetches of the `writers` have brought.
@@ -359,9 +376,12 @@ class Arrival:
         """`output` has the paths that the job has left."""
         with self._changing() as (_, marks):
             self._mark(marks, ids := {*self._earlier, int(self._job.id)}, had)
-            for real, (job, _entry) in list(marks.from_checkpoints.items()):
-                if job in ids and (real in output or not os.path.lexists(real)):
+            for real, (job, entry) in list(marks.from_checkpoints.items()):
+                is_made = entry is not None
+                if job in ids and ((real in output) == is_made or os.path.lexists(real) != is_made):
                     del marks.from_checkpoints[real]
+            if removed := marks.removed.get(int(self._job.id)):
+                removed -= {real for real in removed if os.path.lexists(real)}
 
     def _mark(self, marks: _Marks, ids: Iterable[int], had: Had) -> None:
         for id in ids:

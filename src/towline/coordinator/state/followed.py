@@ -14,6 +14,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import PurePath
 
+from msgspec.structs import replace
+
 from towline.batch.variables import file_name, known_id, user_of
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.instructions import Followed
@@ -23,6 +25,7 @@ from towline.coordinator.state.replication import Replication
 from towline.coordinator.state.retention import key_of_call, submission_name
 from towline.protocol.base import JobId
 from towline.protocol.jobs import JobSpec, Stored
+from towline.protocol.queue_calls import MOST_CALLS
 from towline.protocol.steps import numbers_in
 from towline.protocol.stops import was_not_needed
 from towline.store.tree_history import Run
@@ -114,11 +117,11 @@ def _side_jobs(context: Context, job: Job, submitter: JobId, followed: set[JobId
     queue = tables.specs[submitter].queue
     had = dict.fromkeys(map(str, numbers_in(queue.failed_beside if queue else ())))
     names = [*had, *map(str, numbers_in(queue.beside or ()))] if queue else []
-    line = [(caller, job), *earlier_releases_legs(context, caller)]
-    callers, origins = {leg.id: leg for leg, _ in line}, {made.origin for _, made in line}
-    for leg in callers.values():
-        for index in range(leg.calls_taken):
-            call = submission_name(leg.user, key_of_call(leg.id, index))
+    line = [(caller.id, job), *earlier_releases_legs(context, caller)]
+    callers, origins = {leg: tables.jobs.get(leg) for leg, _ in line}, {made.origin for _, made in line}
+    for name, leg in callers.items():
+        for index in range(leg.calls_taken if leg else MOST_CALLS):
+            call = submission_name(leg.user if leg else caller.user, key_of_call(name, index))
             if call not in origins and (submission := tables.submissions.get(call)):
                 names += submission.jobs
     removed = (each.job for each in tables.removed_side_jobs.values() if each.job.origin not in origins)
@@ -131,13 +134,18 @@ def _side_jobs(context: Context, job: Job, submitter: JobId, followed: set[JobId
     ]
 
 
-def earlier_releases_legs(context: Context, job: Job) -> Iterator[tuple[Job, Job]]:
-    """The legs before the job whose side jobs nobody has passed on to it, each with the next leg that it submitted."""
+def earlier_releases_legs(context: Context, job: Job) -> Iterator[tuple[JobId, Job]]:
+    """The legs before the job whose side jobs nobody has passed on to it, each with the next leg that it submitted.
+
+    A removed leg is the last. Only its record told which earlier side jobs it has had, by depending on them.
+    """
     jobs, specs = context.tables.jobs, context.tables.specs
-    while (queue := (spec := specs[job.id]).queue) and queue.beside is None and (leg := jobs.get(queue.submitter)):
+    while (queue := (spec := specs[job.id]).queue) and queue.beside is None and queue.submitter:
         sources = [*job.rerun_of, *(each.parent for each in spec.branchings if job.branch_point)]
         tries = filter(None, map(jobs.get, sources))
-        yield from ((leg, made) for made in (job, *tries))
+        yield from ((queue.submitter, made) for made in (job, *tries))
+        if (leg := jobs.get(queue.submitter)) is None:
+            return
         job = leg
 
 
@@ -179,12 +187,24 @@ def _one_try(context: Context, replication: Replication, job: Job, taker: JobSpe
         followed.branch_point = replication.stored(job.branch_point.checkpoint.root)
         followed.earlier_points = tuple(_branch_point_of(context, replication, name) for name in parents[1:])
     if queue := spec.queue:
-        id, user = known_id(spec, job.id, job.level), user_of(spec.env)
-        names = (file_name(each, spec, queue, id, user) for each in dict.fromkeys((queue.output, queue.error)) if each)
-        run.received, run.logs = queue.received, [os.fsencode(os.path.join(queue.directory, name)) for name in names]
+        logs = _logs_of(spec, job.id, job.level)
+        for name in parents:  # a branch goes on writing to the files that one of these has opened
+            if parent := context.tables.jobs.get(name):
+                logs += _logs_of(context.tables.specs[name], name, parent.level)
+            elif job.branch_point:
+                logs += _logs_of(replace(spec, member=job.branch_point.member), name, job.level)
+        run.received, run.logs = queue.received, logs
         if queue.follows and queue.beside is None:
             _add_earlier_releases_chain(context, replication, spec, followed)
     return followed
+
+
+def _logs_of(spec: JobSpec, job: JobId, level: int) -> list[bytes]:
+    if not (queue := spec.queue):
+        return []
+    id, user = known_id(spec, job, level), user_of(spec.env)
+    names = (file_name(each, spec, queue, id, user) for each in dict.fromkeys((queue.output, queue.error)) if each)
+    return [os.fsencode(os.path.join(queue.directory, name)) for name in names]
 
 
 def _branch_point_of(context: Context, replication: Replication, name: JobId) -> Stored | None:

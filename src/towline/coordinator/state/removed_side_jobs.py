@@ -75,7 +75,7 @@ def _takers(context: Context, sides: Sequence[Job], leaving: set[JobId]) -> Iter
             if (step := (made.id, is_certain)) in seen:
                 break
             seen.add(step)
-            others = (side for side in by_caller.get(leg.id, ()) if side.origin != made.origin)
+            others = (side for side in by_caller.get(leg, ()) if side.origin != made.origin)
             yield from ((side, name, is_certain) for side in others)
         if lacks_inputs:
             if (call := (queue.submitter, job.origin, is_certain)) not in seen:

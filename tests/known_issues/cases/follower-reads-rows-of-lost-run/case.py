@@ -3,7 +3,7 @@ from operators_sites import CONTROL, NotSetUp, run, say, until
 from tools_users import ended
 
 LEG = "#!/bin/sh\n#SBATCH -n 1\nuntil [ -e setting ]; do sleep 0.3; done\n. ./setting\n"
-NEXT = "#!/bin/sh\n#SBATCH -n 1\n#SBATCH -d afterok:1\ncat obs/*\n"
+NEXT = "#!/bin/sh\n#SBATCH -n 1\n#SBATCH -d afterok:1\ncat table\n"
 
 
 def main(s):
@@ -16,21 +16,20 @@ def main(s):
 
     s.describe("a", lease_s=10, patience_s=30)
     s.by_hand()
-    (s.work / "obs").mkdir()
-    for name in "ab":
-        (s.work / "obs" / name).write_text(name + "\n")
+    (table := s.work / "table").write_text("head\n")
     stand_in(s, "sbatch", s.script("leg", LEG))
     s.await_state(1, "running")
     back_up(s)
-    finish_with("rm obs/b")
+    table.write_text("head\nmine\n")
+    finish_with("echo lost >>table")
     if not CONTROL:
-        until(lambda: stand_in(s, "squeue") and not (s.work / "obs/b").exists(), 30, "the return of the leg")
+        until(lambda: stand_in(s, "squeue") and "lost" in table.read_text(), 30, "the return of the leg")
     restore(s)
     finish_with(":")
 
     state = ended(s, follower := s.submit(s.script("next", NEXT)))["state"]
     say("the follower is", state, "and read", s.lines(follower))
-    return state == "failed" or s.lines(follower) == ["a", "b"]
+    return state == "failed" or s.lines(follower) == ["head", "mine"]
 
 
 run(main)
