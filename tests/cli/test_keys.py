@@ -269,6 +269,30 @@ def test_an_interrupted_submission_leaves_no_job_running(towline, client, monkey
         assert [job["id"] for job in json.loads(towline("status", "--json").stdout)] == ["1"]
 
 
+@pytest.mark.parametrize("arrives", ["before", "after"])
+def test_an_interrupted_rerun_leaves_no_job_running(towline, client, monkeypatch, arrives):
+    client.cancel(first := client.submit(job_of(towline, "sleep 600")))
+    call, held_up = Client._call, []
+
+    def interrupt(self, request, reply):
+        if not isinstance(request, api.Rerun):
+            return call(self, request, reply)
+        held_up.append(request)
+        if arrives == "before":
+            call(self, request, reply)
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(Client, "_call", interrupt)
+    with pytest.raises(KeyboardInterrupt):
+        client.rerun(first)
+    if arrives == "before":
+        assert client.wait(["3"], timeout_s=120)[0].state == "cancelled"
+    else:
+        with pytest.raises(Refusal, match="withdrawn"):
+            call(client, held_up[0], list)
+        assert [job.id for job in client.jobs()] == ["1", "2"]
+
+
 @pytest.mark.parametrize("is_shared", [False, True])
 def test_an_interrupted_submission_frees_its_key_unless_another_has_been_given_its_jobs(towline, client, is_shared):
     job = job_of(towline, "sleep 600", key="k", array="1-2%1")

@@ -24,9 +24,10 @@ def branch(job: JobId, as_json: bool, **options: Any) -> None:
 
     Only their files differ: arguments and variables stay those of the job. One that never reads a changed file fails.
     """
-    with connect() as client, progress_bar("Sending") as progress:
+    with connect() as client:
         try:
-            ids = client.branch(job, progress, on_note=note, **options)
+            with progress_bar("Sending") as progress:
+                ids = client.branch(job, progress, on_note=note, **options)
         except ValueError as error:
             raise click.UsageError(str(error)) from None
-    show_submitted(ids, as_json)
+        show_submitted(ids, as_json)  # at once, since an interrupt no longer withdraws them

@@ -418,12 +418,17 @@ class Client:
         """Submits ended jobs again, with the inputs that they had, and with any limits that are given here.
 
         One that another of them has submitted is left out, since the rerun of that one will submit it again.
+        KeyboardInterrupt withdraws the request, and cancels any jobs that it has made.
         """
         if not (named := self._run(find_ids(self._session, self.ids(ids)))):
             return []
         request = api.Rerun(key=_once(), ids=named, from_checkpoint=from_checkpoint)
         request.max_time_s, request.memory_per_rank_bytes = max_time_s, memory_per_rank_bytes
-        return self._call(request, list[JobId])
+        try:
+            return self._call(request, list[JobId])
+        except KeyboardInterrupt:
+            self._call(api.Withdraw(key=request.key, once=request.key), list[JobId])
+            raise
 
     def branch(
         self,
