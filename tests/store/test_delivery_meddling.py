@@ -90,6 +90,27 @@ async def test_an_edit_stays_although_the_file_was_entered_again(site, job):
     assert site.arrived() == {"a.nc": b"low"}
 
 
+@pytest.mark.parametrize(
+    ("mode", "data", "kept"), [("r+b", b"low", b"low"), ("ab", b", low", b"ebb, low"), ("r+b", b"ebb", b"flood")]
+)
+async def test_an_edit_just_before_the_rename_stays(site, monkeypatch, mode, data, kept):
+    def rename(source, name, **folders):
+        monkeypatch.undo()
+        with (site.there / "a.nc").open(mode) as file:
+            file.write(data)
+        os.rename(source, name, **folders)
+
+    await site.deliver([await site.file("a.nc", b"ebb")])
+    monkeypatch.setattr(os, "rename", rename)
+    await site.deliver([new := await site.file("a.nc", b"flood")])
+    result, offer = await site.deliver([new])
+    assert site.arrived() == {"a.nc": kept} and (site.there / "a.nc").stat().st_mode & 0o777 == 0o640
+    assert bool(offer) == (kept == b"flood") == (result.problem is None)
+    (site.there / "a.nc").unlink()
+    assert (await site.deliver([new]))[0].problem is None
+    assert kept == b"flood" or site.arrived() == {"a.nc": b"flood"}
+
+
 async def test_a_rerun_does_not_drop_a_file_for_a_damaged_copy(site):
     await site.deliver([file := await site.file("a.nc", b"same")])
     edit(site.there / "a.nc", bytes(4))

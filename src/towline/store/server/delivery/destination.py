@@ -19,7 +19,7 @@ from towline.protocol.delivery import STATE_NAME, Round
 from towline.protocol.deployment import USER_FIELD
 from towline.protocol.software import KEYS_PATH
 from towline.store.api import digest_of
-from towline.store.in_place import Piece, digest_at
+from towline.store.in_place import PIECE_BYTES, Piece, digest_at
 from towline.store.server import site_files
 from towline.store.server.delivery.copies import digests_in, has_pieces, hashed_name, holds, in_the_way, sync_and_check
 from towline.store.server.delivery.ledger import ALL_READERS, Author, Entry, Ledger, LedgerIndex, Witness
@@ -340,14 +340,33 @@ class Destination:
         if is_newly_marked() or self.neighbours.forbid_changing(entry.path, before):
             raise in_the_way()
         with closing(open_file(at, name)) as old:
-            if not holds(at, name, before, draft.replaced):
+            if not (seen := holds(at, name, before, draft.replaced)):
                 raise in_the_way()
             os.rename(source, name, src_dir_fd=self._drafts, dst_dir_fd=at)
+            now = os.fstat(old)
+            if now.st_ino == seen.st_ino and (now.st_size, now.st_mtime_ns) != (seen.st_size, seen.st_mtime_ns):
+                self._put_back(old, source, at, name)  # it was written to between the look and the rename
+                raise in_the_way()
             if is_newly_marked():  # another job has come between the look and the rename
                 readers = self._readers_of(entry.path, os.fstat(old))
                 _keep_pieces(old, digests_in(before), self._all_states, _SEALED_PIECES, readers)
         if before != entry.pieces:
             self.neighbours.lift_bans(entry.path, entry.pieces)
+
+    def _put_back(self, old: int, source: bytes, at: int, name: bytes) -> None:
+        """Gives the name to a copy of a file that has lost it, by way of the draft `source`."""
+        with closing(open_file(self._drafts, source, os.O_WRONLY | os.O_CREAT | os.O_EXCL)) as fd:
+            number = 0
+            while data := site_files.read_piece(old, number):
+                write_all(fd, memoryview(data), number * PIECE_BYTES)
+                number += 1
+            status = os.fstat(old)
+            with contextlib.suppress(OSError):  # the account may not be in that group
+                os.fchown(fd, -1, status.st_gid)
+            os.fchmod(fd, status.st_mode & FILE_MODE_BITS)
+            os.fsync(fd)
+        os.rename(source, name, src_dir_fd=self._drafts, dst_dir_fd=at)
+        sync_names(at)
 
     def sync(self) -> None:
         """Makes the new names durable."""
