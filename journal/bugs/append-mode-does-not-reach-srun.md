@@ -6,6 +6,6 @@
 
 **Fix.** The directive sets the variable. Of the other variables that Towline's `srun` reads, only that of `--overcommit` was missing too.
 
-**Not covered.** A `SLURM_OPEN_MODE` in the submitter's own shell stays behind with the other `SLURM_` variables. `SBATCH_OPEN_MODE` works.
+The variable in the submitter's own shell was [mended later](shells-open-mode-does-not-reach-srun.md).
 
 **Tests.** `tests/end_to_end/test_queue_answers.py`, and a new row in `test_directives_against_slurm.py`, which compares the variable with the real Slurm's.

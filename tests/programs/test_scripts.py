@@ -270,6 +270,12 @@ def test_the_users_defaults_for_sbatch_go_with_the_job_and_leave_its_key_alone()
     assert lasting_settings(shell.settings(with_paths=True)) == Shell({}).settings(with_paths=True)
 
 
+def test_the_users_open_mode_for_srun_goes_with_the_job_and_leaves_its_key_alone():
+    shell = Shell({"SLURM_OPEN_MODE": "append", "SLURM_OPEN_MODES": "x"})
+    assert shell.env == {"SLURM_OPEN_MODE": "append"}
+    assert lasting_settings(shell.settings(with_paths=True)) == Shell({}).settings(with_paths=True)
+
+
 def test_a_stand_ins_script_brings_no_second_copy_of_what_a_link_among_its_inputs_leads_to(tmp_path):
     """That copy could not be sent while the file grows, and would not stay behind with Cylc's log."""
     for folder in ("in", "far"):

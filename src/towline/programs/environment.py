@@ -62,7 +62,7 @@ _OF_THIS_MACHINE = re.compile(
     r"|GPG_(TTY|AGENT_INFO)|(DBUS|X509|VSCODE)_\w+"
     # A queue's allocation, and the node's devices. The index in a queue's array says which work to do, so it goes.
     # So do the user's defaults for `sbatch`, and those for `srun` that say nothing of an allocation.
-    r"|(SLURM(?!_ARRAY_TASK_)D?|SRUN(?!_(EXPORT_ENV|INPUT|OUTPUT|ERROR)$))_\w+|\w+_VISIBLE_DEVICES"
+    r"|(SLURM(?!_ARRAY_TASK_|_OPEN_MODE$)D?|SRUN(?!_(EXPORT_ENV|INPUT|OUTPUT|ERROR)$))_\w+|\w+_VISIBLE_DEVICES"
     r"|PBS_(O_\w+|JOB(ID|NAME|DIR|COOKIE)|NODE(FILE|NUM)|ENVIRONMENT|QUEUE|SERVER|DEFAULT|TASKNUM|MOMPORT|VNODENUM|NP"
     r"|NUM_(NODES|PPN)|(GPU|MIC)FILE|WALLTIME|VERSION|ACCOUNT|ARRAY_ID|CONF_FILE|EXEC|HOME)"
     r"|LSB_(JOB(?!INDEX)\w+|DJOB_\w+|(MCPU_)?HOSTS|QUEUE|SUB_\w+|EXEC_\w+|BATCH_JID|\w*HOSTFILE|BIND_\w+|\w*_RSRCREQ"
@@ -187,7 +187,8 @@ def lasting_settings(data: bytes) -> bytes:
     passing |= {
         name for name, value in settings.env.items() if _OF_THE_CALL.fullmatch(os.fsdecode(name + b"=" + value))
     }
-    passing |= {name for name in settings.env if name.startswith((b"SBATCH_", b"SRUN_"))}  # earlier releases sent none
+    defaults = (b"SBATCH_", b"SRUN_", b"SLURM_OPEN_MODE")  # earlier releases sent none
+    passing |= {name for name in settings.env if name.startswith(defaults)}
     settings.env = {name: value for name, value in settings.env.items() if name not in passing}
     return msgspec.msgpack.encode(settings)
 
