@@ -124,3 +124,15 @@ def test_refusals_name_their_cause(read, lines, text):
 def test_a_bad_list_of_hosts_is_refused(text):
     with pytest.raises(ValueError, match=r"hosts|backwards"):
         hosts_in(text)
+
+
+@pytest.mark.parametrize(
+    ("line", "env"),
+    [
+        (r"#PBS -v 'A=1\,2,B=a\b'", {"A": "1,2", "B": r"a\b"}),
+        (r"""#PBS -v "A='1,2',B=3" """, {"A": "1,2", "B": "3"}),
+        (r"#SBATCH --export='A=1\,B=2'", {"A": "1\\", "B": "2"}),
+    ],
+)
+def test_only_pbs_takes_a_comma_after_a_backslash_as_part_of_a_value(read, line, env):
+    assert read(line)[0].env.items() >= env.items()

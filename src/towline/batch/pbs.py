@@ -132,7 +132,7 @@ OPTIONS = table(
         "-o": _file("output"),
         "-e": _file("error"),
         "-j": Option(_set_join),
-        "-v": Option(add_exports),
+        "-v": Option(lambda request, text: add_exports(request, text, has_escapes=True)),
         "-V": Option(lambda request, text: setattr(request, "exports_all", True), "none"),
         "-S": Option(lambda request, text: setattr(request, "shell", re.split("[@,]", text)[0])),
         "-d -w": sets("directory"),

@@ -164,13 +164,15 @@ def set_array(request: Request, text: str) -> None:
     request.array = text
 
 
-def add_exports(request: Request, text: str) -> None:
-    """As in `A,B=1,C='x,y'`."""
-    for each in re.findall(r"""(?:"[^"]*"|'[^']*'|[^,])+""", text):
+def add_exports(request: Request, text: str, *, has_escapes: bool = False) -> None:
+    r"""As in `A,B=1,C='x,y'`, or with escapes `C=x\,y`."""
+    comma = r"\\," if has_escapes else "(?!)"
+    for each in re.findall(rf"""(?:"[^"]*"|'[^']*'|{comma}|[^,])+""", text):
         name, equals, value = each.lstrip().partition("=")
         if not re.fullmatch(r"[A-Za-z_]\w*", name, re.ASCII):
             raise CannotTake(f"has {name!a} in the place of a variable's name")
-        request.exports[name] = re.sub(r"""(?s)^(["'])(.*)\1$""", r"\2", value) if equals else None
+        quoted = re.fullmatch(r"""(?s)(["'])(.*)\1""", value)
+        request.exports[name] = (quoted[2] if quoted else re.sub(comma, ",", value)) if equals else None
 
 
 def take_options(request: Request, options: Mapping[str, Option], words: list[str], line: int = 0) -> None:
