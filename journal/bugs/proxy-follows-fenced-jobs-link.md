@@ -16,7 +16,7 @@ the link elsewhere had that whole folder emptied. Behind a fence it is now a rea
 | Hold one descriptor for the directory | It would need closing, and the job cannot replace the top anyway, which is a mount point. Without it each use costs one more `open`. |
 | Unlink each name before making it | A job that has planted a link now fails, and that harms only itself. |
 
-**Left.** A datagram that wakes a rank is still sent by name, so a link could lead an empty one to another socket of the account. Where nodes meet by Unix sockets,
-a link in the place of a step's folder could have `pairs.sock` made elsewhere. Neither reads or changes a file.
+**Left.** A datagram that wakes a rank is still sent by name, so a link could lead an empty one to another socket of the account. So could
+a link at `pairs.sock` lead a call. Neither reads or changes a file. That socket [is no longer made behind a link](proxy-makes-socket-behind-jobs-link.md).
 
 **Tests.** `tests/fence/test_run_directory.py`.

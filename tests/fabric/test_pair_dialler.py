@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import socket
+from types import SimpleNamespace
 
 import pytest
 
@@ -43,3 +45,16 @@ async def test_a_caller_refuses_an_end_that_lacks_the_key(diallers, monkeypatch)
     monkeypatch.setattr(pair_dialler, "_proof", lambda *a: (a[1] == b"answer" and next(answers, None)) or proof(*a))
     with pytest.raises(ConnectionError, match="is not the proxy of node 1"):
         await diallers[0].dial(1, (0, 1))
+
+
+async def test_a_link_in_the_place_of_a_steps_folder_gets_no_socket_made_elsewhere(diallers, tmp_path, monkeypatch):
+    (elsewhere := tmp_path / "elsewhere").mkdir()
+    run_dir = diallers[0]._context.run_dir
+    (run_dir / "linked").symlink_to(elsewhere), (run_dir / "plain").mkdir()
+    link = SimpleNamespace(sock=SimpleNamespace(family=socket.AF_UNIX))
+    monkeypatch.setattr(diallers[0], "_context", SimpleNamespace(run_dir=run_dir / "plain"))
+    assert await sockets.listens(diallers[0]._address_beside(link), run_dir.top)
+    monkeypatch.setattr(diallers[0], "_context", SimpleNamespace(run_dir=run_dir / "linked"))
+    with contextlib.suppress(OSError):
+        diallers[0]._address_beside(link)
+    assert not list(elsewhere.iterdir())

@@ -21,6 +21,7 @@ from towline.pilot.contracts import NodeContext
 
 Pair = tuple[int, int]  # this node's rank, and the other
 
+_SOCKET_NAME = "pairs.sock"  # in the run directory
 _PURPOSE = "fabric-pairs"
 _KEY_BYTES = _PROOF_BYTES = 32
 _OFFER = struct.Struct(f"<{_KEY_BYTES}s512s")  # and the address
@@ -96,14 +97,21 @@ class PairDialler:
     def _address_beside(self, link: Link) -> str:
         """Listens on the network over which the other node has called, since that is the fastest that joins the two."""
         if link.sock.family == socket.AF_UNIX:
-            address = f"{sockets.UNIX}{self._context.run_dir.unchecked}/pairs.sock"
+            address = f"{sockets.UNIX}{self._context.run_dir.unchecked}/{_SOCKET_NAME}"
         else:
             address = sockets.join_address(link.sock.getsockname()[0], 0)
         if address not in self._listeners:
-            listener = self._listeners[address] = sockets.bind(address, self._context.run_dir.top)
+            listener = self._listeners[address] = self._bind(address)
             sockets.favour_bursts(listener)  # which its sockets inherit
             self._spawn(self._listen(listener))
         return sockets.bound_address(self._listeners[address], address)
+
+    def _bind(self, address: str) -> socket.socket:
+        run_dir = self._context.run_dir
+        if not address.startswith(sockets.UNIX):
+            return sockets.bind(address, run_dir.top)
+        with (run_dir / _SOCKET_NAME).address() as path:
+            return sockets.bind(sockets.UNIX + path, run_dir.top)
 
     async def _listen(self, listener: socket.socket) -> None:
         room = asyncio.Semaphore(_MOST_UNPROVEN)
