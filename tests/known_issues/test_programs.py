@@ -129,3 +129,8 @@ def test_a_job_may_have_none_for_a_variable_that_it_never_reads():
         assert "`env` has no value for UNUSED" in str(error)
         return False
     return True
+
+
+@known_issue("loopback-port-has-two-winners")
+def test_ranks_that_elect_one_by_a_port_have_one_winner_wherever_they_run(two_sites, tmp_path):
+    return prints_right(two_sites(), tmp_path / "in", "port_lock.c")

@@ -8,7 +8,10 @@ from tests.known_issues.runner import known_issue
 from tests.site.test_budget import keeps_budget_with_a_late_pilot
 from tests.support import traces
 from tests.support.scene import Scene
+from tests.support.scheduling import Bench, only, site
 from tests.support.traces import HOUR_S, member, trace
+from towline.scheduler import events
+from towline.scheduler.instructions import RequestPilot
 from towline.sim.simulate import simulate, site_configs
 
 
@@ -35,3 +38,12 @@ def test_what_a_pilot_that_leaves_no_sightings_spends_while_its_agent_and_the_co
 @known_issue("unwatched-pilot-overruns-budget")
 def test_a_pilot_with_a_long_setup_that_starts_while_no_agent_runs_keeps_to_the_budget():
     return keeps_budget_with_a_late_pilot(240, setup_s=40)
+
+
+@known_issue("closed-budget-strands-spanning-job")
+def test_a_site_that_could_not_pay_for_one_job_opens_for_a_spanning_job_that_it_can_pay_for():
+    size = {"slots_per_node": 8, "node_limit": 8}
+    bench = Bench(pool=site(kind="on_demand", budget_slot_hours=2, **size), batch=site(**size))
+    assert not bench.submit("1", 64, sites=["pool"]) + bench.wait(60)
+    bench.tell(events.JobEnded(job="1"))
+    return any(each.site == "pool" for each in only(RequestPilot, bench.submit("2", 72) + bench.wait(HOUR_S)))

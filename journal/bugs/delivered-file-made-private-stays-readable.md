@@ -1,0 +1,19 @@
+# You make a delivered file private after its job has completed, and the deployment's other users can still read it
+
+**Open.** `tests/known_issues/test_delivered_files.py` shows it.
+
+Kind: security
+Rank: 3
+Area: Delivery
+Promise: `docs/security.md`, a user can read only data whose hash they know (A6)
+Trigger: A job delivers only files that all may read, and completes. One of them then gets `chmod 600`, and still belongs to the deployment's account.
+Expected: Other users can no longer read it.
+Got: The ledger in `.towline-delivery` is still open to all and holds the file's digests, and a store server serves a piece to any user who has its digest.
+Cause: The ledger's mode is decided once, when it is closed. [That fix](ledger-stops-a-copy-of-its-destination.md) lets a destination be copied as a whole.
+Repeats: every time
+Control: The ledger of a job that delivered the file as private is private.
+Avoid: Make `.towline-delivery` private too, or the whole destination.
+Made by: the fix for `ledger-stops-a-copy-of-its-destination`
+Found by: a model that tried what the journal called left over
+
+It was shown at unit level only. It shows only content that those users could read before. No fix was tried. Serving only files that all may read would stop a job from reading its own private ones.

@@ -1,0 +1,97 @@
+"""Scripts that do not run as they would under their queue, or in a shell."""
+
+import subprocess
+
+from tests.known_issues.runner import known_issue
+from tests.known_issues.test_steps import passes_the_check
+from towline.client import Client
+
+BATCH = "#!/bin/bash\n#SBATCH -n 1\n"
+
+
+def run(towline, *words):
+    command = [towline.program, "run", *map(str, words)]
+    return subprocess.run(command, cwd=towline.cwd, env=towline.env, input="", capture_output=True, text=True)
+
+
+@known_issue("follower-misses-writes-by-built-path")
+def test_a_follower_that_builds_the_path_of_a_changed_folder_does_not_read_its_old_files(towline, tmp_path):
+    (scratch := tmp_path / "scratch").mkdir()
+    (scratch / "day").write_text("0\n")
+    (towline.cwd / "where").write_text(str(scratch))
+    (towline.cwd / "first").write_text(f"{BATCH}echo 30 >{scratch}/day\n")
+    (towline.cwd / "next").write_text(f'{BATCH}#SBATCH --dependency=afterok:1\ncat "$(cat where)/day"\n')
+    towline("submit", "--writes", scratch, "first"), towline("wait", 1)
+    done = run(towline, "next")
+    return done.stdout == "30\n" or (done.returncode != 0 and "--writes" in done.stderr)
+
+
+@known_issue("printed-here-document-passes-success-check")
+def test_the_echo_of_a_here_document_that_goes_to_a_file_is_no_success(towline):
+    (towline.cwd / "job").write_text(f'{BATCH}set -v\nsrun true\ncat >check <<EOF\ngrep -q "NORMAL END" log\nEOF\n')
+    return not passes_the_check(towline, ["job"], "NORMAL END")
+
+
+@known_issue("submitted-array-picks-no-member")
+def test_a_helper_of_an_array_that_a_job_submits_picks_one_member_by_its_ids(towline):
+    towline.script("pick", '[ "$SLURM_JOB_ID" != "$SLURM_ARRAY_JOB_ID" ] || touch chosen')
+    (towline.cwd / "array").write_text(f"{BATCH}#SBATCH --array=1-2\n./pick\n")
+    (towline.cwd / "job").write_text(f"{BATCH}sbatch array\n")
+    done = run(towline, "job")
+    return any(towline.cwd.rglob("chosen")) or (done.returncode != 0 and "SLURM_ARRAY_JOB_ID" in done.stderr)
+
+
+@known_issue("mpiexec-dies-of-sigalrm")
+def test_mpiexec_passes_sigalrm_on(towline):
+    towline.script("model", "trap 'exit 0' ALRM; touch up; while :; do sleep 0.1; done")
+    lines = "mpiexec -n 1 ./model &\nuntil [ -e up ]; do sleep 0.1; done\nkill -ALRM $!; wait $!; echo $?\n"
+    (towline.cwd / "job").write_text(BATCH + lines)
+    return towline("run", "job").stdout.split()[-1] == "0"
+
+
+@known_issue("template-cannot-make-the-program")
+def test_a_template_may_become_a_program_that_does_not_exist_yet(towline):
+    towline.script("go.in", "echo {member}")
+    done = run(towline, "--array", "1", "--template", "go.in:go", "--output", "../results", "-n", 1, "./go")
+    assert done.returncode == 0 or "./go was not found" in done.stderr, done.stderr
+    return done.returncode == 0
+
+
+@known_issue("loaders-library-path-is-not-searched")
+def test_a_script_may_give_the_loader_the_folder_of_a_programs_library(towline):
+    (towline.cwd / "lib").mkdir()
+    sources = {"-shared -fPIC -o lib/libf.so": "int f(void) { return 0; }"}
+    sources["-Llib -lf -o tool"] = "int f(void); int main(void) { return f(); }"
+    for flags, source in sources.items():
+        subprocess.run(["cc", "-xc", "-", *flags.split()], input=source, text=True, cwd=towline.cwd, check=True)
+    towline.script("go", "/lib64/ld-linux-x86-64.so.2 --library-path lib ./tool")
+    done = run(towline, "-n", 1, "./go")
+    assert done.returncode == 0 or "needs libf.so" in done.stderr, done.stderr
+    return done.returncode == 0
+
+
+@known_issue("delivered-link-to-folder-leaves-a-copy")
+def test_a_delivered_link_to_a_folder_leaves_no_copy(towline):
+    script = "mkdir -p out/1; echo a >out/1/a; ln -s 1 out/latest"
+    towline("run", "-n", 1, "--deliver", f"out:local:{towline.cwd}", "sh", "-c", script)
+    return not (towline.cwd / "out/latest.yours").exists()
+
+
+@known_issue("members-singletons-miss-each-others-writes")
+def test_the_singleton_jobs_of_members_count_in_turn_in_a_folder_of_writes(towline, tmp_path):
+    (scratch := tmp_path / "scratch").mkdir()
+    (scratch / "count").write_text("0\n")
+    (towline.cwd / "namelist").write_text("member{member}\n")
+    (towline.cwd / "tally").write_text(
+        f"{BATCH}echo $(($(cat {scratch}/count) + 1)) | tee new; cp new {scratch}/count\n"
+    )
+    (towline.cwd / "model").write_text(f"{BATCH}sbatch --parsable -d singleton tally\n")
+    members = towline("submit", "--array", "1-2", "--template", "namelist", "--writes", scratch, "model").stdout.split()
+    towline("wait", *members)
+    tallies = [towline("logs", member).stdout.strip() for member in members]
+    with Client(towline.home) as client:
+        if any(each.state != "completed" for each in client.wait(tallies)):
+            return True
+    counts = sorted(towline("logs", each).stdout for each in tallies)
+    assert counts[0] == "1\n" and counts[1] in ("1\n", "2\n")
+    return counts[1] == "2\n"
