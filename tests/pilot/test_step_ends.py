@@ -175,6 +175,21 @@ async def test_a_move_after_the_scripts_end_neither_fires_a_watchdog_nor_spares_
     assert await rig.printed(await rig.launch(spec, nodes, checkpoint).report(Exited)) == "filtered\n"
 
 
+async def test_a_monitor_is_not_spared_if_the_script_ends_just_after_a_move(rig, tmp_path):
+    script = f"""
+        echo 'while sleep 0.1; do :; done' | sh &
+        srun sleep 3; touch {tmp_path}/ready; until [ -e {tmp_path}/go ]; do :; done; echo ended
+    """
+    spec = await batch(rig, 1, script, env={"TOWLINE_WRITABLE": str(tmp_path)})
+    run = rig.launch(spec, nodes := await rig.add_nodes("a"))
+    while not (tmp_path / "ready").exists():
+        await asyncio.sleep(0.05)
+    checkpoint = await run.cut()
+    await run.stop()
+    (tmp_path / "go").touch()
+    assert await rig.printed(await rig.launch(spec, nodes, checkpoint).report(Exited)) == "ended\n"
+
+
 def test_a_steps_time_stands_still_while_its_job_cannot_run(monkeypatch):
     own, live = SimpleNamespace(), SimpleNamespace(counted_s=0, saved=SimpleNamespace(ran_s=0))
     steps = SimpleNamespace(_gang=SimpleNamespace(own=own))

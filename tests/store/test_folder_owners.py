@@ -3,6 +3,7 @@
 import errno
 import random
 import shutil
+from pathlib import Path
 
 import boto3
 import pytest
@@ -55,6 +56,30 @@ async def test_a_renumbered_server_keeps_its_objects_and_its_backup_opens(endpoi
     async with stores:
         assert await stores.admin().is_whole(root, "a")
         await assert_readable(stores.client("a"), chunks)
+
+
+@pytest.mark.parametrize("seed", range(3))
+async def test_no_two_servers_share_a_folder_in_a_bucket_and_an_empty_path_finds_its_own(endpoint, tmp_path, seed):  # noqa: F811
+    boto3.resource("s3", endpoint_url=endpoint).create_bucket(Bucket="pool")
+    chance, stores, folders = random.Random(seed), Stores(tmp_path, ("a",), servers=1), {}
+    listed = stores.home.deployment.sites["a"].stores
+    model = replace(listed.pop(), s3_url="s3://pool/towline", s3_endpoint=endpoint)
+    for step, edit in enumerate(["add", "add", "remove", "empty", *chance.choices(["remove", "move", "empty"], k=4)]):
+        if edit == "remove" and len(listed) > 1:
+            del folders[listed.pop(0).path]
+        elif edit == "move":
+            chance.choice(listed).address = f"other:{step}"
+        elif edit == "empty":
+            shutil.rmtree(chance.choice(listed).path)
+        if edit == "add" or step > 2:
+            listed.append(replace(model, address=f"host:{step}", path=str(tmp_path / f"path-{step}")))
+        for index, config in chance.sample(list(enumerate(listed)), len(listed)):
+            store = open_store(stores.home, config, name := f"store-a-{index}", suspect=False)
+            store.blobs.owner("records")
+            await store.close()
+            folder = Path(config.path, "store-owner", name).read_text()
+            assert folders.setdefault(config.path, folder) == folder
+        assert len(set(folders.values())) == len(listed)
 
 
 def test_the_bucket_that_an_earlier_release_noted_still_binds(tmp_path):

@@ -76,12 +76,12 @@ class Filters:
         self._held: dict[int, int] = {}  # by pipe: a descriptor that keeps it from ending
         self.killed: list[str] = []
 
-    def saved(self, known_pid: Callable[[int], int]) -> SavedFilters | None:
+    def saved(self, known_pid: Callable[[int], int], family: Callable[[], list[int]]) -> SavedFilters | None:
         """The processes must be parked. None if there is nothing to keep."""
         if self._ended_early is None and not self._held:
             return None
         names = dict[int, tuple[int, int]]()
-        for pid in self._find():
+        for pid in family():
             with contextlib.suppress(OSError):
                 for fd in procfs.descriptors(pid):
                     names[os.stat(f"/proc/{pid}/fd/{fd}").st_ino] = known_pid(pid), fd

@@ -579,8 +579,10 @@ class Processes:
             exit_status=None if entry.pid in self._parked.remotes else entry.ending.result(),
             owner=entry.ids if self._context.launch.level >= Since.KEPT_OWNER_IDS else None,
         )
-        if image.exit_status is not None:
-            image.filters = entry.filters.saved(entry.pids.program_pid)
+        script = [entry.pid] if image.exit_status is None else []
+        image.filters = entry.filters.saved(
+            entry.pids.program_pid, lambda: [*_with_offspring(script), *self.leftovers([rank])]
+        )
         return CapturedRank(rank, image, OpenFiles(entry.stdio, files), [])
 
     async def _capture(

@@ -203,7 +203,7 @@ class ProcessImage(Record):
 
 
 class SavedFilters(Record):
-    """What `filters.py` knows of an ended script. Each file is named by a process and its descriptor."""
+    """What `filters.py` knows of a script. Each file is named by a process and its descriptor."""
 
     ended_early: list[tuple[int, int]] | None
     scripts_files: list[tuple[int, int]]

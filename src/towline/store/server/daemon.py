@@ -19,6 +19,7 @@ from towline.protocol.identity import Identity
 from towline.store.api import StoreError
 from towline.store.fleet import Fleet
 from towline.store.server.blobs import Blobs, DiskBlobs
+from towline.store.server.bucket_folders import choose_folder
 from towline.store.server.chunk_store import ChunkStore
 from towline.store.server.index import INDEX_FILE, MIRROR_FILE
 from towline.store.server.reconcile import reconcile
@@ -35,7 +36,7 @@ _FIRST_CHECK_S = 2.0  # a server that needs longer to check its disk serves mean
 log = logging.getLogger(__name__)
 
 
-def _claim(path: Path, config: StoreConfig, name: str) -> str | None:
+def _claim(home: Home, path: Path, config: StoreConfig, name: str) -> str | None:
     """As `claim_folder`. It also refuses a new place for the chunks, since nothing would read the old one."""
     if config.s3_url and (folder := path / "chunks").exists():
         raise Refusal(
@@ -45,10 +46,14 @@ def _claim(path: Path, config: StoreConfig, name: str) -> str | None:
         )
     url, note = (config.s3_url or "").rstrip("/"), path / _OLD_BUCKET_FILE
     used = note.read_text() if note.exists() else url
-    if (prefix := claim_folder(path / OWNER_MARK, name, used and f"{used}/{name}", config.address)) is not None:
+    is_new = bool(url) and not any((path / each).exists() for each in (OWNER_MARK, INDEX_FILE, _OLD_BUCKET_FILE))
+    in_bucket = choose_folder(home.deployment, config, name) if is_new else name
+    if (prefix := claim_folder(path / OWNER_MARK, name, used and f"{used}/{in_bucket}", config.address)) is not None:
         with contextlib.suppress(OSError):
             note.unlink()
         note, used = path / OWNER_MARK / name, prefix.rpartition("/")[0]
+    elif in_bucket != name:
+        raise Refusal(f"{name} cannot write in its `path` {path}, and must note there where its objects are")
     if used != url:
         raise Refusal(
             f"{name} has kept its chunks in {used or path}, which is not its `s3_url` now. Put that back, and add a"
@@ -63,15 +68,17 @@ def open_store(home: Home, config: StoreConfig, name: str, suspect: bool) -> Chu
     path.mkdir(mode=0o700, parents=True, exist_ok=True)
     for directory in created:
         sync_directory(directory.parent)
-    prefix = _claim(path, config, name)
+    prefix = _claim(home, path, config, name)
     note_data_folder(home, path / OWNER_MARK)
     for database in (INDEX_FILE, MIRROR_FILE):
         close_to_others(path / database)
     blobs: Blobs
     if config.s3_url:
-        from towline.store.server.s3 import S3Blobs  # boto3 is slow to import
+        from towline.store.server.s3 import S3Blobs, Signature  # boto3 is slow to import
 
-        blobs = S3Blobs(config.s3_url, config.s3_endpoint, (prefix or name).rpartition("/")[2])
+        blobs = S3Blobs(
+            config.s3_url, config.s3_endpoint, (prefix or name).rpartition("/")[2], Signature(name, config.address)
+        )
     else:
         blobs = DiskBlobs(path / "chunks")
     return ChunkStore(path, blobs, config.quota_bytes, suspect=suspect, owns_folder=prefix is not None)

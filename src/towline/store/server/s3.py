@@ -11,8 +11,8 @@ import errno
 import hashlib
 import itertools
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from typing import Any
-from urllib.parse import urlsplit
+from typing import Any, NamedTuple
+from urllib.parse import quote, unquote, urlsplit
 
 from botocore.config import Config
 from botocore.exceptions import ClientError
@@ -26,6 +26,7 @@ from towline.store.pool import LEAST_POOLED_BYTES
 from towline.store.server.blobs import PackFiles, blob_name, digest_in_name
 
 _OWNER = "owner-"  # with an id after it, the name of an empty object
+_SERVER = "server/"  # the same, with the name and the address of the server that last used the folder
 _ERRNO_BY_CODE = {
     "NoSuchKey": errno.ENOENT,
     "InvalidRange": errno.ERANGE,
@@ -47,6 +48,11 @@ def _as_os_error() -> Iterator[None]:
 
 def _not_from_s3(what: str) -> OSError:
     return OSError(errno.ECOMM, f"S3: the answer is not the service's own: {what}")
+
+
+class Signature(NamedTuple):
+    name: str
+    address: str
 
 
 class _PackObject:
@@ -78,12 +84,12 @@ class S3Blobs:
     least_packed_bytes = BULK_BYTES
     full_pack_bytes = 64 << 20
 
-    def __init__(self, url: str, endpoint: str | None, server: str) -> None:
+    def __init__(self, url: str, endpoint: str | None, folder: str, signature: Signature | None = None) -> None:
         parts = urlsplit(url)
         if parts.scheme != "s3" or not parts.netloc:
             raise Refusal(f"s3_url is {url!r}; it must read s3://BUCKET/PREFIX")
-        self._bucket = parts.netloc
-        self._prefix = f"{parts.path.strip('/')}/{server}/".lstrip("/")
+        self._bucket, self._signature = parts.netloc, signature
+        self._prefix = f"{parts.path.strip('/')}/{folder}/".lstrip("/")
         config = Config(
             max_pool_connections=64,
             connect_timeout=5,
@@ -187,14 +193,24 @@ class S3Blobs:
             self._s3.delete_object(Bucket=self._bucket, Key=self._prefix + name)
 
     def listing(self, under: str = "") -> dict[str, tuple[int, str]]:
-        found: dict[str, tuple[int, str]] = {}
         with _as_os_error():
-            pages = self._s3.get_paginator("list_objects_v2").paginate(Bucket=self._bucket, Prefix=self._prefix + under)
-            for page in pages:
-                if "IsTruncated" not in page:  # any well-formed page would pass for an empty bucket
-                    raise ValueError("the answer is not a listing")
-                for item in page.get("Contents", ()):
-                    found[item["Key"].removeprefix(self._prefix)] = item["Size"], item["ETag"]
+            items = self._list("Contents", Prefix=self._prefix + under)
+            return {item["Key"].removeprefix(self._prefix): (item["Size"], item["ETag"]) for item in items}
+
+    def _list(self, field: str, **options: str) -> Iterator[Any]:
+        for page in self._s3.get_paginator("list_objects_v2").paginate(Bucket=self._bucket, **options):
+            if "IsTruncated" not in page:  # any well-formed page would pass for an empty bucket
+                raise ValueError("the answer is not a listing")
+            yield from page.get(field, ())
+
+    def signatures_at_site(self) -> list[tuple[str, Signature]]:
+        """Each with its folder, among those whose names differ from this one's only after its last hyphen."""
+        found = []
+        with _as_os_error():
+            for folder in self._list("CommonPrefixes", Prefix=self._prefix.rpartition("-")[0] + "-", Delimiter="/"):
+                for item in self._list("Contents", Prefix=folder["Prefix"] + _SERVER):
+                    *_, folder_name, _, name, address = item["Key"].split("/")
+                    found.append((folder_name, Signature(name, unquote(address))))
         return found
 
     def adopt(self, names: Iterable[str]) -> None:
@@ -204,7 +220,21 @@ class S3Blobs:
         """The id of the records that these objects belong to. If there is none, it becomes `claimant`, if given."""
         if claimant and not self.listing(_OWNER):
             self._put(_OWNER + claimant, b"")
-        return min(self.listing(_OWNER), default="").removeprefix(_OWNER)
+        if (owner := min(self.listing(_OWNER), default="").removeprefix(_OWNER)) and owner == claimant:
+            with contextlib.suppress(OSError):  # a bucket that takes no writes must still be read
+                self._sign()
+        return owner
+
+    def _sign(self) -> None:
+        if self._signature:
+            own, signed = (
+                f"{_SERVER}{self._signature.name}/{quote(self._signature.address, safe='')}",
+                self.listing(_SERVER),
+            )
+            if own not in signed:
+                self._put(own, b"")
+            for name in signed.keys() - {own}:
+                self.delete(name)
 
     def free_bytes(self) -> None:
         return None
