@@ -31,7 +31,7 @@ def test_a_model_may_find_the_names_of_its_tools_in_a_file(towline):
 @pytest.mark.parametrize("start", ["#!/bin/sh\nset -v", "#!/bin/tcsh -f\nset echo"], ids=["sh", "tcsh"])
 @known_issue("echo-is-taken-for-a-trace")
 def test_a_script_that_traces_with_no_prompt_may_echo_the_text(towline, start):
-    (script := towline.cwd / "model").write_text(f'{start}\ntest "$1" != "$wanted" && echo "test $1 $wanted"\n')
+    (script := towline.cwd / "model").write_text(f'{start}\ntest "$wanted" != "$1" && echo "test $1 $wanted"\n')
     script.chmod(0o755)
     return passes_the_check(
         towline, ["--env", "wanted=NORMAL END", "-n", "1", "./model", "1"], "only in a shell's trace"

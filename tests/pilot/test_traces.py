@@ -131,3 +131,43 @@ def test_a_message_may_name_the_command_that_handles_the_text(tmp_path, start, i
 def test_the_trace_of_a_search_is_known_though_its_script_is_gone(line):
     traced = trace_pattern(TEXT, ["""printf "set -x; grep -c 'NORMAL %s' log" END >leg; sh leg; rm leg"""], {})
     assert not holds_words([line.encode()], TEXT, traced) and holds_words([b"+ NORMAL END +"], TEXT, traced)
+
+
+UNPROMPTED = ["#!/bin/sh\nset -v", "#!/bin/bash\nset -xv", "#!/bin/tcsh -f\nset echo"]
+
+
+def _counts(tmp_path, script, argument):
+    if "tcsh" in script and not shutil.which("tcsh"):
+        pytest.skip("needs tcsh")
+    (tmp_path / "script").write_text(script)
+    command, env = [*script[2:].partition("\n")[0].split(), "script", argument], {"wanted": TEXT, "PATH": "/usr/bin"}
+    said = subprocess.run(command, cwd=tmp_path, env=env, stdout=subprocess.PIPE, stderr=subprocess.STDOUT).stdout
+    return holds_words([said], TEXT, trace_pattern(TEXT, [" ".join(command), *command, script], env))
+
+
+@pytest.mark.parametrize("start", UNPROMPTED)
+@pytest.mark.parametrize("check", ['test "$1" != "$wanted"', 'test x != "${wanted}"', 'grep -qv "$wanted" script'])
+def test_a_message_may_name_a_command_that_gets_the_text_from_a_variable(tmp_path, start, check):
+    message = f'echo "{check.split()[0]} $1 $wanted"'
+    assert not _counts(tmp_path, f"{start}\n{check} || {message}\n", "1")
+    assert _counts(tmp_path, f"{start}\n{check} && {message}\n", "1")
+
+
+@pytest.mark.parametrize("start", UNPROMPTED)
+@pytest.mark.parametrize(
+    ("code", "argument"),
+    [
+        ('test "$1" != "$wanted"', TEXT),
+        ('test "$1" != "$wanted" && exec ./again "$wanted"', "1"),
+        ('test "$1" != "$wanted" && echo "$wanted" | xargs -d "\\n" ./again', "1"),
+        ('test "x$wanted" != "$wanted"', "1"),
+    ],
+)
+def test_a_trace_does_not_count_if_an_earlier_word_of_it_may_hold_the_text(tmp_path, start, code, argument):
+    (tmp_path / "again").write_text(f'{start}\ntest "$1" != "$wanted"\n'), (tmp_path / "again").chmod(0o755)
+    assert not _counts(tmp_path, f"{start}\n{code}\n", argument)
+
+
+@pytest.mark.parametrize("prefix", ["exec", "nice", "nice +4", "nohup"])
+def test_nor_does_one_from_which_csh_has_dropped_the_first_word(tmp_path, prefix):
+    assert not _counts(tmp_path, f"{UNPROMPTED[-1]}\n{prefix} grep -q 'NORMAL END' /dev/null\n", "1")

@@ -56,7 +56,7 @@ def trace_pattern(text: str, scripts: Collection[str], env: Mapping[str, str]) -
     patterns += _after([_USUAL_PROMPT], _SEARCHES) * may_trace  # in a script that the job has made and removed
     if not any(map(_WITHOUT_PROMPT.search, scripts)):
         return "|".join(patterns + _after(prompts, starts))
-    verbatim = []
+    verbatim, starts = [], _starts_by_variables(text, commands, names) or starts
     for part, is_shells in parts:
         sources = (line.partition(text)[0].lstrip() for line in part.split("\n") if text in line)
         sign_of_code = "['\"#]" if is_shells else "['\"#/]"
@@ -68,6 +68,20 @@ def _any_start(text: str, commands: list[str], names: set[str]) -> str:
     carriers = _carriers(text, commands, names := set(names))
     is_passed = bool(names) or not all(_only_prints(each) or _only_compares(each) for each in carriers)
     return "|".join(sorted({start for each in carriers for start in _starts(each, text, is_passed)}))
+
+
+def _starts_by_variables(text: str, commands: list[str], names: set[str]) -> str:
+    """A narrower `_any_start`, if the text is only in these variables and no command passes it on as an argument."""
+    if not names or any(text in each or "xargs" in each for each in commands):
+        return ""
+    any_name = "|".join(map(re.escape, sorted(names)))
+    use = re.compile(rf"\$(({any_name})\b|\{{({any_name})\}})")
+    users = [use.sub(lambda _: text, each) for each in commands if re.search(rf"\b({any_name})\b", each)]
+    if any(re.search(rf"\b({any_name})\b", each) or not (_only_prints(each) or _only_compares(each)) for each in users):
+        return ""
+    starts = {start for each in users for start in _starts(each, text, is_passed=False)}
+    others = [each for each in commands if not use.search(each)]
+    return "|".join(filter(None, [*sorted(starts), _any_start(text, others, names)]))
 
 
 def _after(prompts: list[str], starts: str) -> list[str]:
@@ -177,6 +191,8 @@ def _starts(command: str, text: str, is_passed: bool) -> Iterator[str]:
         name = command.split()[0]
         if name in ("export", "readonly"):  # bash traces the assignment too
             yield from _starts(command.removeprefix(name), text, is_passed)
+        elif name in ("exec", "nice", "nohup"):  # csh traces the command without them
+            yield from _starts(re.sub(r"^\w+( +[+-]\d+)?", "", command), text, is_passed)
         more = "" if is_passed and "$" in command else _word_before(command, text)
         yield r"(?<=\+ )[\w./]+ " if "$" in name else rf"'?{re.escape(name)}'?\s{more}"
 
