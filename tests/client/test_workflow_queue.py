@@ -309,3 +309,13 @@ def test_each_member_of_snakemakes_array_runs_only_its_own_job(member):
     script = with_members_apart(f"#!/bin/sh\n{call}1 --slurm-jobstep-array-execs={others}\n")
     said = subprocess.check_output(["/bin/sh", "-c", script], env={"SLURM_ARRAY_TASK_ID": member}, text=True)
     assert f"echo {said}" == f"{call}{member}\n"
+
+
+def test_the_side_jobs_that_a_leg_has_had_come_back_before_it(world):
+    for follows in ([], ["1"], ["1"], ["1"], ["1"]):
+        world.add("completed", follows=follows).inputs = True
+    world.home.authority = world.top / "authority"
+    world.home.authority.touch()
+    world.jobs_had_by = lambda job: ["1", "2", "4"] if job.id == "3" else ["1"]
+    assert world("squeue -h -t all -j 3 -o %T") == "COMPLETED"
+    assert world.returned == ["1", "2", "4", "3"]

@@ -278,10 +278,14 @@ class Client:
             download.update_inputs(self._session, self.status(job), Path(directory), progress, on_note, chain)
         )
 
+    def jobs_had_by(self, job: JobStatus) -> list[JobId]:
+        """Those whose changes its inputs hold."""
+        return self._run(download.jobs_had_by(self._session, job))
+
     def replay_changes(
         self, job: JobStatus, directory: Path | str, *, exclude: Sequence[str] = (), chain: Chain | None = None
     ) -> download.Fetched:
-        """As `update_inputs`, for a directory that already has the changes of the jobs that this one follows."""
+        """As `update_inputs`, for a directory that has had the jobs before this one, as far as `chain` says."""
         fetch = Fetch(mirrors=True, replays=True, patterns=Patterns((), exclude), chain=chain or Chain())
         fetch.may_go_on = job.checkpoint is not None
         return self._run(download.write_all(self._session, [(job, Path(directory))], fetch))

@@ -143,6 +143,16 @@ async def update_inputs(
     return set_aside
 
 
+async def jobs_had_by(session: Session, job: JobStatus) -> list[JobId]:
+    try:
+        inputs = await read_tree(session.store.reader(job.inputs.sites), job.inputs.root) if job.inputs else Tree([])
+    except StoreError as error:
+        if error.code != "lost":  # a fetch then takes each file for one that the job wrote
+            raise
+        return []
+    return list(map(str, inputs.had))
+
+
 def _refuse_if_missed(shared: Fetch, set_aside: list[Path]) -> None:
     if shared.missed:
         yours = "".join(f". Your version of a file is now {path}" for path in set_aside)

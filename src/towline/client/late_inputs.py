@@ -222,6 +222,11 @@ def _touched_before(uses: JobUses, since_ns: int, times_ns: Mapping[bytes, int])
     above = functools.cache(functools.partial(_last_changed_folder, top=uses.before.directory))
     supplied, had = set(uses.inputs.supplied), set(map(str, uses.inputs.had))
     submitted = {path for at, path in enumerate(uses.before.entries) if at not in supplied}
+    submitted -= {  # a folder that an earlier job has made is not `supplied`
+        path
+        for path, history in uses.inputs.history.items()
+        if isinstance(uses.before.entries.get(path), Directory) and not isinstance(history.base, Directory)
+    }
     for path, at_ns in times_ns.items():
         if path not in submitted and path not in uses.inputs.history:  # a filled template
             continue

@@ -19,7 +19,7 @@ from towline.client.fetching.folders import close_opened
 from towline.client.fetching.following import Chain
 from towline.client.fetching.merging import OnConflict, settle_conflicts
 from towline.client.fetching.plan import Plan, Planner, Way
-from towline.client.fetching.receipts import Arrival, Had
+from towline.client.fetching.receipts import Arrival, Had, lacked_by
 from towline.client.fetching.record import (
     Changing,
     Descent,
@@ -57,7 +57,7 @@ class Fetch:
     progress: Progress | None = None
     # Apply all of the job's changes, removals too, and do not restore files that the user has removed.
     mirrors: bool = False
-    # With `mirrors`: the directory has what earlier jobs gave this one, and files appear in the order of their writing.
+    # With `mirrors`: earlier jobs come back by themselves (see `Chain`), and files appear in the order of writing.
     replays: bool = False
     follows: bool = False  # the directories follow the jobs from checkpoint to checkpoint: see `following.py`
     postpones_delivered: bool = False  # the files of `--deliver` wait for the output, wherever they are delivered
@@ -129,7 +129,9 @@ async def write_job(
         if part.status and is_own_place:
             arrival = await asyncio.to_thread(Arrival, root, fetch.deployment, part.status, inputs.had)
             with_lost_lines = await asyncio.to_thread(arrival.files_with_lost_lines, fetch.ends_at)
-        applied = dict.fromkeys(inputs.had if fetch.replays else fetch.chain.had.get(root, ()), Had.ALL)
+        lacked = await asyncio.to_thread(lacked_by, root, fetch.deployment, inputs.had) if fetch.replays else set()
+        replayed = (id for id in inputs.had if not (arrival and id in lacked) or fetch.chain.is_replayed(str(id)))
+        applied = dict.fromkeys(replayed if fetch.replays else fetch.chain.had.get(root, ()), Had.ALL)
 
         def had_in(folder: bytes) -> Mapping[int, Had]:
             return ChainMap(applied, arrival.had_in(folder)) if arrival else applied

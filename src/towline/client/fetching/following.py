@@ -14,6 +14,7 @@ from towline.client.fetching.contents import Contents, fingerprint
 from towline.client.fetching.plan import Plan, Planner
 from towline.client.fetching.record import Descent, Record, Written, is_as
 from towline.client.fetching.view import NO_INODE, Item, Items
+from towline.protocol.base import JobId
 from towline.store.in_place import is_in_place
 from towline.store.times import mtime_of
 from towline.store.tree import Directory, File, Symlink, parents_of
@@ -27,6 +28,7 @@ class Chain:
     is_copy: bool = False  # they go to the directory of `--output`, and not to the one that was submitted
     legs_follow: bool = False  # they may be delivering to this very directory
     had: dict[bytes, set[int]] = field(default_factory=dict)  # by directory. Unlike the receipts, it needs no disk
+    is_replayed: Callable[[JobId], bool] = lambda _: True  # for a replay: whether an earlier job has had its own
 
 
 def outdated(record: Record, descent: Descent, sent: Items, wanted: Items) -> Items:

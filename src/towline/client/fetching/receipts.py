@@ -221,6 +221,14 @@ def received_by(
     )
 
 
+def lacked_by(directory: bytes, deployment: str, jobs: Collection[int]) -> set[int]:
+    """Those of the jobs that the marks speak for, and that have not come whole."""
+    if not jobs:
+        return set()
+    marks = _with_marks_above(_marks_in(directory, deployment, ()), directory, deployment, ())
+    return {job for job in jobs if job >= marks.since and marks.had(job) < Had.ALL_BUT_REMOVALS}
+
+
 def received_throughout(before: Received, after: Received) -> Received:
     """For a directory that was read between the two. Of a job that came back meanwhile, any part may have been read."""
     had, arrived = (ids_in(each.whole + each.without_removals) for each in (before, after))

@@ -31,6 +31,7 @@ class Entry(Record, kw_only=True):
     made_at: float = 0.0  # its `JobStatus.submitted_at`, once seen. After a restore, another job may have its id
     follows: list[JobId] = []
     must_complete: list[JobId] = []  # those of them that it follows with `afterok`
+    builds_on: list[JobId] = []  # others whose changes it has had if it has run, so that they must come back first
     fetched: list[tuple[int, int]] = []  # as in `spans_of`: unended entries whose files its directory had by `fetch`
     has_all_inputs: bool = False  # its tool submits a job only once they are there
     status_file: str = ""  # Cylc's, within `directory`

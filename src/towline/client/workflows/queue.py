@@ -15,7 +15,7 @@ from towline.batch.reports import row_of
 from towline.client.client import Client
 from towline.client.fetching.following import Chain
 from towline.client.fetching.ledger import Ledgers
-from towline.client.fetching.receipts import deployment_of, ids_in, received_by
+from towline.client.fetching.receipts import deployment_of, ids_in, lacked_by, received_by
 from towline.client.workflows import tools
 from towline.client.workflows.adopting import adopt_submitted, ids_in_row
 from towline.client.workflows.judging import Judge
@@ -34,6 +34,7 @@ from towline.store.tree_in import CHANGED
 _SET_ASIDE = re.compile(r"(.*)\.yours\d*", re.DOTALL)
 _FOR_GOOD = ("lost", "missed_link")  # the refusals of a fetch that no later one would overcome
 _NOT_BACK = "its files were not brought back. `towline fetch` gets them"
+_REMOVED = "it was removed from the deployment before its files were back"
 _CLOCK_TICK_NS = 20_000_000  # by which a file's times may lag
 
 
@@ -56,7 +57,7 @@ class Queue:
             fetched = {top: self._fetched_to(top) for top in {member.directory for member in call.members}}
             # A file that is half back would pass for the user's, and hide the version of the job that is followed.
             ids = self._send(call, holds_still=bool(call.members[0].needs))
-        entries, now_at = [], time.time()
+        entries, now_at = list[Entry](), time.time()
         for id, member in zip(ids, call.members, strict=True):
             spec = member.spec
             assert spec.queue
@@ -65,6 +66,7 @@ class Queue:
             entry = Entry(id=id, row=row, directory=str(member.directory), submitted_at=now_at, follows=spec.needs)
             entry.fetched = fetched[member.directory]
             entry.must_complete = [each for each, ending in spec.queue.follows.items() if ending == "ok"]
+            entry.builds_on = [each.id for each in entries[-1:] if spec.queue.in_turn]
             entry.copied_at = copied_at
             entries.append(replace(entry, status_file=call.needs.status_file, has_all_inputs=call.needs.has_all_inputs))
         try:
@@ -213,17 +215,18 @@ class Queue:
             if entry and entry != before:
                 self.ledger.save(entry)
 
-    def _update(self, entries: Sequence[Entry], held: Collection[JobId]) -> list[Entry]:
-        """Returns the jobs that have been submitted meanwhile. No job reads as ended before those are listed."""
+    def _update(self, entries: Sequence[Entry], held: Collection[JobId]) -> bool:
+        """Returns whether there is more to do. No job reads as ended before those that it has submitted are listed."""
         jobs = self._statuses(entries)
-        adopted = self._adopt() if any(job.state in ENDED for job in jobs.values()) else []
+        has_more = any(job.state in ENDED for job in jobs.values()) and bool(self._adopt())
+        waiting = list[Entry]()
         judge = Judge(self._client, self.ledger, self._statuses)
         for id in (entry.id for entry in entries):
             with self._changing(id, held) as entry:
                 if not entry:
                     continue
                 if not (job := jobs.get(id)):
-                    _end(entry, "FAILED", "it was removed from the deployment before its files were back")
+                    _end(entry, "FAILED", _REMOVED)
                     continue
                 entry.made_at, entry.job_ended_at = job.submitted_at, job.ended_at
                 if not entry.started_at and job.incarnations and job.state not in ("queued", "starting"):
@@ -235,10 +238,28 @@ class Queue:
                     _end(entry, "CANCELLED", _NOT_BACK)
                     continue
                 entry.state, entry.reason = "COMPLETING", ""
-                if all(each.has_ended for each in filter(None, map(self.ledger.get, entry.follows))):
-                    followed = (each.follows for each in (self.ledger.entries() if job.deliveries else ()))
-                    self._try_to_end(entry, job, judge, legs_follow=any(id in each for each in followed))
-        return adopted
+                if not self._are_back(entry.follows + (known := entry.builds_on if job.snapshot else [])):
+                    waiting.append(entry)
+                    continue
+                followed = (each.follows for each in (self.ledger.entries() if job.deliveries else ()))
+                self._try_to_end(entry, job, judge, legs_follow=any(id in each for each in followed))
+                has_more |= bool(job.snapshot) and entry.builds_on != known
+        # A side job may have a higher id than a leg that has had it.
+        return has_more or any(self._are_back(each.follows + each.builds_on) for each in waiting)
+
+    def _are_back(self, ids: Sequence[JobId]) -> bool:
+        return all(each.has_ended for each in filter(None, map(self.ledger.get, ids)))
+
+    def _awaits_others(self, entry: Entry, had: Sequence[JobId]) -> bool:
+        """Only its inputs tell which side jobs it has had."""
+        others = set(self.ledger.unended_ids()) - {entry.id} if had else set()
+        due = [id for id in had if id in others and not self._are_back([id])]
+        entry.builds_on = entry.builds_on + due
+        return bool(due)
+
+    def _is_replayed(self, id: JobId) -> bool:
+        """No poll brings back a job that the ledger lacks, so its changes come with its follower's."""
+        return (entry := self.ledger.get(id)) is not None and entry.reason not in (_NOT_BACK, _REMOVED)
 
     def _start(self, entry: Entry, job: JobStatus) -> None:
         """It then stays RUNNING while it waits for new nodes, since a tool would take PENDING for a new try."""
@@ -248,8 +269,11 @@ class Queue:
 
     def _try_to_end(self, entry: Entry, job: JobStatus, judge: Judge, *, legs_follow: bool) -> None:
         try:
+            has_earlier = job.snapshot and job.inputs and (entry.follows or entry.builds_on)
+            if self._awaits_others(entry, had := self._client.jobs_had_by(job) if has_earlier else []):
+                return
             finding = judge.finding(entry, job) if job.snapshot else ""
-            problem = self._bring_back(entry, job, legs_follow) if job.snapshot else ""
+            problem = self._bring_back(entry, job, had, legs_follow) if job.snapshot else ""
             problem = problem or (self._what_it_lacked(entry) if job.state == "completed" else "") or finding
             state = "FAILED" if problem and job.state == "completed" else job.state.upper()
             if entry.status_file and job.snapshot:
@@ -284,15 +308,16 @@ class Queue:
                 return f"it was to run only if job {earlier.id} completed, which is {earlier.state}: {earlier.reason}"
         return ""
 
-    def _bring_back(self, entry: Entry, job: JobStatus, legs_follow: bool) -> str:
+    def _bring_back(self, entry: Entry, job: JobStatus, had: Sequence[JobId], legs_follow: bool) -> str:
         """Returns why the directory will never be as on a shared file system, if so."""
         if not os.path.isdir(entry.directory):
             raise Refusal(f"{entry.directory} is gone")
         if not (is_repeat := bool(entry.returning_since_ns)):
             entry.returning_since_ns = time.time_ns() - _CLOCK_TICK_NS
             self.ledger.save(entry)
-        chain = Chain(legs_follow=legs_follow)
+        chain = Chain(legs_follow=legs_follow, is_replayed=self._is_replayed)
         exclude = [tools.CYLC_STATUS_FILES] * bool(entry.status_file)
+        set_aside = self._bring_back_reruns(entry, had, exclude)
         try:
             fetched = self._client.replay_changes(job, entry.directory, exclude=exclude, chain=chain)
         except Refusal as refusal:
@@ -301,7 +326,36 @@ class Queue:
             return str(refusal)
         for note in fetched.notes:
             _log(entry, note)
-        return _clash(entry, sorted({*fetched.set_aside, *(_set_aside_earlier(entry) if is_repeat else ())}))
+        return _clash(
+            entry, sorted({*set_aside, *fetched.set_aside, *(_set_aside_earlier(entry) if is_repeat else ())})
+        )
+
+    def _bring_back_reruns(self, entry: Entry, had: Sequence[JobId], exclude: Sequence[str]) -> list[Path]:
+        """Only a rerun's own files take the place of its earlier tries'. Returns what was set aside for them."""
+        top, set_aside = os.path.realpath(entry.directory), []
+
+        def lacked(ids: Sequence[JobId]) -> list[JobId]:
+            numbers = lacked_by(os.fsencode(top), deployment_of(self._client.home), list(map(int, ids))) if ids else ()
+            return [id for id in map(str, sorted(numbers)) if not self.ledger.get(id)]
+
+        jobs = self._client.jobs(ids, missing_ok=True) if (ids := lacked(had)) else []
+        for job in sorted((job for job in jobs if job.rerun_of), key=lambda job: job.ended_at or 0.0):
+            if (
+                job.state in ENDED
+                and job.snapshot
+                and not job.branched_from
+                and os.path.realpath(job.input_path) == top
+            ):
+                chain = Chain(legs_follow=True, is_replayed=self._is_replayed)
+                with self.ledger.taking_over([job.id]):
+                    try:
+                        if lacked([job.id]):
+                            set_aside += self._client.replay_changes(job, top, exclude=exclude, chain=chain).set_aside
+                    except Refusal as refusal:
+                        if refusal.code not in _FOR_GOOD:
+                            raise
+                        _log(entry, str(refusal))
+        return set_aside
 
     def _status_lines(self, entry: Entry) -> bytes:
         try:
@@ -318,10 +372,13 @@ def _is_named(entry: Entry, id: QueueId) -> bool:
 
 
 def _unended_up_to(entries: Sequence[Entry], is_wanted: Callable[[Entry], bool]) -> list[Entry]:
-    """Of the wanted jobs, and of all that they follow. `entries` are in order of submission."""
-    due = {entry.id for entry in entries if is_wanted(entry)}
-    for entry in reversed(entries):
-        due.update(entry.follows if entry.id in due else ())
+    """Of the wanted jobs, and of all that they follow or build on."""
+    by_id, todo = {entry.id: entry for entry in entries}, list(filter(is_wanted, entries))
+    due = {entry.id for entry in todo}
+    for entry in todo:
+        earlier = {*entry.follows, *entry.builds_on} - due
+        due |= earlier
+        todo += (by_id[id] for id in earlier if id in by_id)
     return [entry for entry in entries if entry.id in due and not entry.has_ended]
 
 
