@@ -95,3 +95,10 @@ def test_the_singleton_jobs_of_members_count_in_turn_in_a_folder_of_writes(towli
     counts = sorted(towline("logs", each).stdout for each in tallies)
     assert counts[0] == "1\n" and counts[1] in ("1\n", "2\n")
     return counts[1] == "2\n"
+
+
+@known_issue("unused-step-asks-for-more-cores")
+def test_a_step_that_never_runs_adds_no_cores_to_a_job(towline):
+    lines = "#SBATCH --exclusive\nif false; then srun -c 512 true; fi\nsrun true\n"
+    (towline.cwd / "job").write_text(BATCH + lines)
+    return "512 cores" not in towline("submit", "--dry-run", "job").stdout
