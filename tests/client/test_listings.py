@@ -53,6 +53,18 @@ from towline.programs.name_uses import NameUses
         ("#!/bin/csh\n@ n = 2 * 3\nforeach f (*.nc)\nend", "shell", "", "in.1", "b.nc", "in.2"),
         ("echo *** start ***; sbatch --wrap 'cat *.nc'", "shell", "", "in.1", "", "in.2 b.nc"),
         ("glob.glob('*.nc'); out.glob('*.csv')", "program", "", "a.nc a.csv", "b.nc", "b.csv"),
+        ('if [ -z "$C" ]; then C=ctl; fi; cat obs/${C}_*', "shell", "obs", "exp_a", "", "ctl_b"),
+        ("[[ -n $C ]] || C=ctl\ncat obs/${C}_*", "shell", "obs", "exp_a", "", "ctl_b"),
+        ("case $1 in a) C=ctl;; b) cat obs/${C}_*;; esac", "shell", "obs", "exp_a", "", "ctl_b"),
+        ("if true; then\n C=ctl\n cat obs/${C}_*\nfi", "shell", "obs", "ctl_a", "ctl_b", "exp_b"),
+        ("if true; then :; fi; a && b\nC=ctl; cat obs/${C}_*", "shell", "obs", "ctl_a", "ctl_b", "exp_b"),
+        ("M=m`printf 01`; N=n; N+=$1; cat obs/$M* obs/$N*", "shell", "obs", "m01_a", "", "m02_a n2"),
+        ("cat obs/[^_]*.dat", "shell", "obs", "a.dat", "b.dat", "_b.dat"),
+        ("cat obs/[[:digit:]]*", "shell", "obs", "1", "2", "b"),
+        ("pack() { gzip *.nc; }; cat *.nml", "shell", "", "a.nml", "b.nml", "b.nc"),
+        ("if [ $P ]; then gzip *.nc; fi; [ $Q ] && gzip *.q\ncat *.nml", "shell", "", "a.nml", "b.nml", "b.nc b.q"),
+        ("if [ $P ]; then gzip *.nc; fi; cat *.nml", "shell", "", "a.nml a.nc", "b.nml b.nc", ""),
+        ("if [ $P ]; then gzip *.nc; fi", "shell", "", "", "b.nc", ""),
         ("julia tools/run.jl", "program", "tools", "run.jl a.toml", "", "b.toml"),
         ("ls -lt | head; ./model in.$1", "program", "", "in.1", "", "in.2"),
         ("ls | sort; ./model in.1", "program", "", "in.1", "", "in.2"),
@@ -151,3 +163,9 @@ def test_a_later_listing_for_something_else_does_not_date_a_pattern():
 )
 def test_whether_more_than_a_touch_depends_on_a_test(script, only_touches):
     assert NameUses([script]).only_touches_if_missing("log") == only_touches
+
+
+@pytest.mark.parametrize("script", ["cat run*/result", "for d in run*/; do :; done"])
+def test_a_pattern_in_a_folders_place_takes_no_plain_file(script):
+    listing = listing_of(Folder(["/top"], True, {"run1": 1}, (), ()), {"shell": 1}, NameUses([script]), for_jobs=False)
+    assert (listing.sought_ns("run2"), listing.sought_ns("run.py", may_be_folder=False)) == (1, 0)

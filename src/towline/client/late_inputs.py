@@ -179,10 +179,12 @@ def _missed_in_listings(
         shapes, is_top, picks_one = set(map(shape_of, had)), folder == uses.before.directory, _picks_one(uses, folder)
         with contextlib.suppress(OSError):
             for name in filter(listing.sought_ns, set(os.listdir(os.fsdecode(folder))) - had):
-                if uses.counts(path := folder + b"/" + os.fsencode(name)) and (status := _status_of(path)):
+                path = folder + b"/" + os.fsencode(name)
+                sought_ns = listing.sought_ns(name, may_be_folder=os.path.isdir(path))
+                if sought_ns and uses.counts(path) and (status := _status_of(path)):
                     may_be_next = is_top or shape_of(name) in shapes or (picks_one and not listing.matched_ns(name))
                     if not (may_be_next and status.st_ctime_ns <= repeated_ns) and not users.is_a_jobs(path):
-                        looks[path] = listing.sought_ns(name)
+                        looks[path] = sought_ns
     return _made_before(uses, since_ns, looks)
 
 

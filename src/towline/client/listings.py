@@ -40,24 +40,27 @@ class Folder(NamedTuple):
 class Listing(msgspec.Struct, array_like=True):
     """With the times by which the job had looked."""
 
-    patterns: dict[str, int]  # regular expressions
+    patterns: dict[str, int]  # regular expressions. Those for folders alone take a slash after the name
     kinds: dict[str, int] = {}  # as from `_kinds_of`, or "*" for all
 
-    def matched_ns(self, name: str) -> int:
-        times_ns = (at_ns for pattern, at_ns in self.patterns.items() if re.fullmatch(pattern, name))
+    def matched_ns(self, name: str, *, may_be_folder: bool = True) -> int:
+        forms = (name, name + "/") if may_be_folder else (name,)
+        times_ns = (at_ns for pattern, at_ns in self.patterns.items() for form in forms if re.fullmatch(pattern, form))
         return 0 if _BACKUP.fullmatch(name) else max(times_ns, default=0)
 
-    def sought_ns(self, name: str) -> int:
+    def sought_ns(self, name: str, *, may_be_folder: bool = True) -> int:
         """0 if the job was not after that name."""
         kinds = ("*", *_kinds_of(name)) if _may_be_data(name) else ()
-        return max([self.matched_ns(name), *(self.kinds.get(kind, 0) for kind in kinds)])
+        return max([self.matched_ns(name, may_be_folder=may_be_folder), *(self.kinds.get(kind, 0) for kind in kinds)])
 
 
 def listing_of(folder: Folder, times_ns: Mapping[Lister, int], scripts: NameUses, *, for_jobs: bool) -> Listing:
     """What counts of the user's names, or with `for_jobs` of other jobs'."""
     patterns, all_ns = dict[str, int](), 0
-    for glob in (each for each in scripts.patterns.globs if each.lister in times_ns and _applies(each, folder)):
-        pattern, listed_ns = fnmatch.translate(glob.name), times_ns[glob.lister]
+    for glob in (each for each in _globs_at(folder, scripts) if each.lister in times_ns):
+        pattern = f"(?!.*/){fnmatch.translate(glob.wildcard)}"
+        pattern = fnmatch.translate(glob.wildcard + "/") if glob.is_for_folders else pattern
+        listed_ns = times_ns[glob.lister]
         if not (glob.folders or re.search(r"\w", glob.name)):  # as `*` is
             all_ns = max(all_ns, listed_ns)
         elif not for_jobs or _is_meant_for_others(glob, folder):
@@ -76,7 +79,7 @@ def listing_of(folder: Folder, times_ns: Mapping[Lister, int], scripts: NameUses
 
 def counted_names(folder: Folder, opened_ns: Mapping[str, int], scripts: NameUses) -> set[str]:
     """Those of which the job took the number. If it opened some, it may only have asked whether there are any."""
-    globs = (each for each in scripts.patterns.globs if each.is_in_count and _applies(each, folder))
+    globs = (each for each in _globs_at(folder, scripts) if each.is_in_count)
     counts = (_matches(glob, folder.used_ns) for glob in globs)
     return {name for names in counts if not any(map(opened_ns.get, names)) for name in names}
 
@@ -87,7 +90,14 @@ def _listed_by_ns(folder: Folder, names: Iterable[str], last_ns: int) -> int:
 
 
 def _matches(glob: Glob, names: Iterable[str]) -> list[str]:
-    return [name for name in names if fnmatch.fnmatchcase(name, glob.name) and not _BACKUP.fullmatch(name)]
+    return [name for name in names if fnmatch.fnmatchcase(name, glob.wildcard) and not _BACKUP.fullmatch(name)]
+
+
+def _globs_at(folder: Folder, scripts: NameUses) -> list[Glob]:
+    """One that may not have run must have left a trace, if another explains why a shell has listed the folder."""
+    globs = [each for each in scripts.patterns.globs if _applies(each, folder)]
+    sure = [each for each in globs if not each.may_not_run or _was_used(each, folder)]
+    return sure if any(each.lister == "shell" for each in sure) else globs
 
 
 def _applies(glob: Glob, folder: Folder) -> bool:
@@ -95,8 +105,10 @@ def _applies(glob: Glob, folder: Folder) -> bool:
     is_there = (
         any(_ends_with(path.split("/"), glob.folders) for path in folder.paths) if glob.folders else folder.is_top
     )
-    if not (is_there and glob.may_be_elsewhere):
-        return is_there
+    return is_there and (not glob.may_be_elsewhere or _was_used(glob, folder))
+
+
+def _was_used(glob: Glob, folder: Folder) -> bool:
     return glob.name in folder.missed or any(map(folder.used_ns.get, _matches(glob, folder.used_ns)))
 
 

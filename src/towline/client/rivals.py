@@ -129,7 +129,8 @@ class Rivals:
                 if name in new_names or name in uses.before.entries or name == uses.before.directory:
                     break
                 new_names.add(name)
-                made = encode(_Change(name, None, None, False, False))
+                plain = File(name) if isinstance(uses.after.entries.get(name), File) else None
+                made = encode(_Change(name, None, plain, False, False))
                 writes.append((id, _LISTED + os.path.dirname(name), write.at_ns, 0, False, made))
         used = [
             (id, key, at_ns, uses.replaced_ns(key), encode(uses.before.entries.get(key)))
@@ -248,8 +249,9 @@ class Rivals:
     def _missed_in_listing(self, job: _Job, rows: list[sqlite3.Row]) -> str:
         listing, names = msgspec.msgpack.decode(rows[0][1], type=tuple[Listing, set[bytes]])
         for _, _, writer_id, at_ns, what in rows:
-            folder, name = os.path.split(path := msgspec.msgpack.decode(what, type=_Change).path)
-            listed_ns = listing.matched_ns(os.fsdecode(name))
+            made = msgspec.msgpack.decode(what, type=_Change)
+            folder, name = os.path.split(path := made.path)
+            listed_ns = listing.matched_ns(os.fsdecode(name), may_be_folder=not isinstance(made.new, File))
             if name not in names and at_ns <= listed_ns and self._rival(job, writer_id):
                 removals = self._database.execute(_WRITES_BETWEEN, (_FOUND + path, at_ns, listed_ns)).fetchall()
                 if not removals:

@@ -4,6 +4,7 @@ A job fails for what is found here, so whatever cannot be resolved is left out: 
 and any name, folder or command with a variable of unknown value.
 """
 
+import functools
 import os
 import re
 from collections import Counter
@@ -12,12 +13,13 @@ from dataclasses import dataclass, field
 from itertools import chain, repeat
 from typing import NamedTuple
 
+from towline.programs.shell_branches import branches_of
 from towline.programs.shell_text import LONGEST_LINE, SHELL, code_lines
 from towline.store.tree import Lister
 
 WORD = r"[^\s;&|()<>`]+"
 _START = r"(?:^|[;{]|&&|\|\||\b(?:then|else|do)\b)[ \t]*"
-_ASSIGNMENT = re.compile(rf"(?<![\w/$.-])(\w+)=({WORD})?")
+_ASSIGNMENT = re.compile(rf"(?<![\w/$.-])(\w+)(\+?)=({WORD})?(`?)")
 _QUOTING = re.compile(r"""\\.|\$\(|\$\{\w+\}|[^\\$"'`()#]+|.""", re.DOTALL)
 _MASKED = str.maketrans("*?[ \t\n;&|()<>`{}", "\1\2\3" + "_" * 13)
 _UNMASKED = str.maketrans("\1\2\3", "*?[")
@@ -46,6 +48,7 @@ _COUNT = re.compile(
     r"(?: +-type +f)?(?: *2> */dev/null)? *\| *wc\b",
     re.MULTILINE,
 )
+_CLASSES = {"digit": "0-9", "lower": "a-z", "upper": "A-Z", "alpha": "a-zA-Z", "alnum": "a-zA-Z0-9"}
 _KEEPS_RESULT = re.compile(r"(?!.*\b(?:echo|printf)\b).*(?:\$\(|`) *")
 _PYTHONS_GLOB = re.compile(
     r"""(?:(?<![\w.])(?:glob\.)?i?glob|open_mfdataset|Path\((["'])(?P<folder>[^"']+)\1\)\.glob)"""
@@ -78,8 +81,11 @@ _PYTHONS_GATHERING = re.compile(
 class Glob(NamedTuple):
     folders: tuple[str, ...]  # the last ones of its path, as far as they are known. With none, the job's directory
     name: str
+    wildcard: str  # the name as `fnmatch` must be given it
     lister: Lister
     may_be_elsewhere: bool = False  # its path begins with something unknown, or a `cd` may have changed its start
+    is_for_folders: bool = False  # its path goes on
+    may_not_run: bool = False  # it stands only in functions and branches
     is_counted: bool = False  # the script computes with the number of its names
     is_in_count: bool = False  # it takes that number, if only to print it
 
@@ -92,12 +98,23 @@ class Gathering(NamedTuple):
     only_lists: bool  # the names go to a file
 
 
-def with_known_values(code: str) -> str:
-    """Those of the variables that are set once."""
-    assigned = _ASSIGNMENT.findall(code)
-    counts = Counter([*(name for name, _ in assigned), *re.findall(r"\b(?:for|read(?: +-\w+)*) +(\w+)", code)])
-    values = {name: value for name, value in assigned if counts[name] == 1 and re.fullmatch(r"[^*?]*[^*?$]", value)}
-    return re.sub(r"\$(\w+)|\$\{(\w+)\}", lambda found: values.get(found[1] or found[2], found[0]), code)
+def with_known_values(code: str, branches: Sequence[range] = ()) -> str:
+    """Those of the variables that are set once. One that is set in one of the `branches` is known only there."""
+    assigned = list(_ASSIGNMENT.finditer(code))
+    counts = Counter([*(each[1] for each in assigned), *re.findall(r"\b(?:for|read(?: +-\w+)*) +(\w+)", code)])
+    whole = (each for each in assigned if counts[each[1]] == 1 and not (each[2] or each[4]))
+    values = {each[1]: each for each in whole if re.fullmatch(r"[^*?]*[^*?$]", each[3] or "")}
+
+    @functools.cache
+    def reach_of(name: str) -> range:
+        at = values[name].start()
+        return next((range(at, each.stop) for each in branches if at in each), range(len(code)))
+
+    def value_of(use: re.Match[str]) -> str:
+        name = use[1] or use[2]
+        return values[name][3] if name in values and use.start() in reach_of(name) else use[0]
+
+    return re.sub(r"\$(\w+)|\$\{(\w+)\}", value_of, code)
 
 
 class ScriptPatterns:
@@ -107,10 +124,13 @@ class ScriptPatterns:
         shells: list[str] = []
         for text, code, name in zip(texts, codes, chain([""], names, repeat("?")), strict=False):
             shells.append(_without_quotes(code) if _is_shell(text, name, shells) else "")
-        whole = _IDLE_LISTING.sub(r"\1:", _LISTERS_PATH.sub("", with_known_values("\n\0\n".join(shells))))
-        moves = bool(_MOVE.search(whole))
+        whole = with_known_values(whole := "\n\0\n".join(shells), branches_of(whole, with_functions=False))
+        whole = _IDLE_LISTING.sub(r"\1:", _LISTERS_PATH.sub("", whole))
+        moves, sure = bool(_MOVE.search(whole)), _names_that_surely_run(whole)
         self.globs = {
-            glob
+            glob._replace(
+                may_not_run=glob.lister == "shell" and glob.name not in sure, wildcard=_for_fnmatch(glob.name)
+            )
             for at, code in enumerate(whole.split("\0"))
             for glob in _shells_globs(code, is_unsure=moves and bool(at or _FUNCTION.search(code)))
         }
@@ -123,6 +143,19 @@ class ScriptPatterns:
             for glob in _globs_of(each["word"].rstrip("/") + "/*", "program", "", False)
             if glob.name == "*" and glob.folders
         }
+
+
+def _names_that_surely_run(code: str) -> set[str]:
+    parts, at = list[str](), 0
+    for branch in sorted(branches_of(code, with_functions=True), key=lambda each: each.start):
+        parts.append(code[at : branch.start])
+        at = max(at, branch.stop)
+    return {name for word in re.findall(WORD, " ".join([*parts, code[at:]])) for name in word.split("/")}
+
+
+def _for_fnmatch(name: str) -> str:
+    """A shell and `find` also know `[^a]` and `[[:digit:]]`."""
+    return re.sub(r"\[:(\w+):\]", lambda found: _CLASSES.get(found[1], found[0]), name.replace("[^", "[!"))
 
 
 def _is_shell(text: str, name: str, callers: Sequence[str]) -> bool:
@@ -227,5 +260,6 @@ def _globs_of(word: str, lister: Lister, place: str, is_unsure: bool) -> Iterato
         elif name != ".":
             if (folders or not has_lost_track) and at >= len(before) and re.search(r"[*?]|\[.+\]", name):
                 has_own_folder = not set(own[: at - len(before)]) <= {"."}
-                yield Glob(folders, name, lister, has_lost_track or (is_unsure and not has_own_folder))
+                may_be_elsewhere = has_lost_track or (is_unsure and not has_own_folder)
+                yield Glob(folders, name, name, lister, may_be_elsewhere, at < len(before) + len(own) - 1)
             folders += (name,)
