@@ -1,11 +1,13 @@
 """`--writes DIR`."""
 
+import asyncio
+
 import pytest
 
 from tests.client.played import files_in, shell
 from tests.support.command import Command
 from tests.support.lab import running_lab, site, trace, wait_until
-from towline.client import Client, Job
+from towline.client import Client, Job, download
 
 
 @pytest.fixture(scope="module")
@@ -80,3 +82,20 @@ def test_fetching_again_restores_a_result_that_is_missing(towline, tmp_path):
     shell(tmp_path / "project", "rm -r 1 2 3 kept")
     towline("fetch", job, tmp_path / "out")
     assert files_in(tmp_path / "project") == {"3/new": "new", "table": "head"}
+
+
+def test_one_fetch_of_a_chain_leaves_the_last_legs_file_though_the_first_is_slow(towline, tmp_path, monkeypatch):
+    script = f"#!/bin/sh\n#SBATCH -n 1\necho leg $1 >{tmp_path}/project/kept; [ $1 = 2 ] || sbatch --parsable $0 2 >id"
+    (towline.cwd / "job.sh").write_text(script)
+    towline("wait", first := towline("submit", "--writes", "../project", "job.sh", 1).stdout.strip())
+    towline("wait", last := towline("cat", first, "id").stdout.strip())
+    write_job = download.write_job
+
+    async def slowed(*args, **options):
+        await asyncio.sleep(args[5].name == first)
+        return await write_job(*args, **options)
+
+    monkeypatch.setattr(download, "write_job", slowed)
+    with Client(towline.home) as client:
+        client.fetch_all({job: tmp_path / "results" / job for job in (last, first)})
+    assert files_in(tmp_path / "project")["kept"] == "leg 2"

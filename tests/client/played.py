@@ -110,12 +110,12 @@ class Played:
         self._chunks[status.st_ino] = data, extents
         return extents
 
-    async def fetch(self, version=-1, to=None, *, include=(), exclude=(), interim=False, **options):
+    async def fetch(self, version=-1, to=None, *, include=(), exclude=(), interim=False, whole=(), **options):
         """Returns the files that were set aside."""
         shared = Fetch(patterns=Patterns(include, exclude), notes=self.notes, **options)
         output = self.versions[version]
         return await write_job(
-            shared, self.store, self.name, self.inputs, output, to or self.directory, part=Part(interim)
+            shared, self.store, self.name, self.inputs, output, to or self.directory, part=Part(interim, whole=whole)
         )
 
 

@@ -11,6 +11,8 @@ from tests.client.played import files_in, played, shell
 from tests.client.test_fetching import Killed
 from tests.client.test_fetching_at_random import killed_at
 from towline.client.fetching import commit, folders
+from towline.store.tree import Extent
+from towline.store.tree_join import Output
 
 
 def mode_of(path):
@@ -249,3 +251,14 @@ async def test_the_mode_that_a_killed_fetch_set_does_not_pass_to_a_name_that_the
             await job.fetch()
         await job.fetch()
         assert (mode_of(top / "run/a"), mode_of(top / "run/b")) == (0o755, 0o644), calls
+
+
+@pytest.mark.parametrize(("script", "kept"), [("true", "newer"), ("cp -p a t; echo job >a; touch -r t a; rm t", "job")])
+async def test_an_input_that_a_delivery_has_cut_into_other_pieces_is_not_the_jobs_work(top, script, kept):
+    job = await played(top, "echo old >a", script)
+    [file] = [each for each in job.versions[-1].entries if each.path == b"a"]
+    file.extents = [Extent(at, 2, file.extents[0].chunk, at) for at in (0, 2)]
+    shell(job.directory, "echo newer >a")
+    await job.fetch(mirrors=True, whole=[job.versions[-1].entries.index(file)])
+    assert files_in(job.directory)["a"] == kept
+    assert Output.of(job.versions[-1], job.inputs).is_as_submitted(file) == (kept == "newer")

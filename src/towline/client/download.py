@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import functools
+import math
 import os
 import secrets
 from collections import defaultdict
@@ -107,17 +108,24 @@ def folders_of_results(directories: Sequence[Path]) -> set[bytes]:
 
 
 async def write_all(session: Session, places: Sequence[tuple[JobStatus, Path]], shared: Fetch) -> Fetched:
+    """The jobs share their folders of `--writes`, so they take turns there, in the order of their ends."""
     jobs, set_aside = [job for job, _ in places], []
+    order = sorted(range(len(jobs)), key=lambda index: (jobs[index].ended_at or math.inf, int(jobs[index].id)))
+    under_way: list[asyncio.Event] = []
 
     async def fetch_one(index: int) -> None:
+        earlier = list(under_way)
+        under_way.append(done := asyncio.Event())
         if jobs[index].state not in ENDED:  # it may have a newer checkpoint since the others were fetched
             jobs[index] = await session.job(jobs[index].id)
         jobs[index], moved = await at_newest(
-            session, jobs[index], lambda job: _write(session, shared, job, places[index][1])
+            session, jobs[index], lambda job: _write(session, shared, job, places[index][1], earlier)
         )
         set_aside.extend(moved)
+        under_way.remove(done)
+        done.set()
 
-    await for_each(range(len(places)), fetch_one, _JOBS_AT_ONCE)
+    await for_each(order, fetch_one, _JOBS_AT_ONCE)
     await asyncio.to_thread(prune_records)
     _refuse_if_missed(shared, set_aside)
     counts = shared.written_files, shared.present_files, shared.copies.downloaded_bytes
@@ -164,8 +172,13 @@ def _refuse_if_missed(shared: Fetch, set_aside: list[Path]) -> None:
         )
 
 
-async def _write(session: Session, shared: Fetch, job: JobStatus, directory: Path) -> list[Path]:
-    """Writes the job's committed files, which are its inputs if it has no checkpoint yet."""
+async def _write(
+    session: Session, shared: Fetch, job: JobStatus, directory: Path, earlier: Sequence[asyncio.Event] = ()
+) -> list[Path]:
+    """Writes the job's committed files, which are its inputs if it has no checkpoint yet.
+
+    Its folders of `--writes` wait for the `earlier` events.
+    """
     if not job.inputs:
         return []
     identity, goes_on = identity_of(job), job.state not in ENDED
@@ -208,13 +221,15 @@ async def _write(session: Session, shared: Fetch, job: JobStatus, directory: Pat
         if shared.replays:
             inputs.supplied, inputs.given = sorted(set(inputs.supplied).difference(inputs.given)), []
         if delivered := Patterns([each.pattern for each in job.deliveries]):
-            output.rewritten += await asyncio.to_thread(_delivered_whole, delivered, output)
+            part = dataclasses.replace(part, whole=await asyncio.to_thread(_delivered_whole, delivered, output))
             if goes_on and shared.postpones_delivered:
                 part = dataclasses.replace(part, postponed=places | {root: delivered})
         write = functools.partial(write_job, shared, output_reader, identity, inputs, output)
         written = written_directories(inputs.paths, root) if inputs.paths else []
         set_aside = await write(directory, "" if written or part.postponed else version, reader, owner, part)
         part = dataclasses.replace(part, is_interim=goes_on, is_written_directory=True)
+        for event in earlier if written else ():
+            await event.wait()
         for top in written:
             set_aside += await write(Path(os.fsdecode(top)), "", reader, part=part)
         return set_aside
@@ -249,12 +264,12 @@ def _delivery_places(job: JobStatus) -> dict[bytes, Patterns]:
     return {directory: Patterns(of_directory) for directory, of_directory in patterns.items()}
 
 
-def _delivered_whole(patterns: Patterns, output: Tree) -> list[int]:
+def _delivered_whole(patterns: Patterns, output: Tree) -> set[int]:
     """The entries whose lines a delivery may have put in the directory, so that they must not be appended there."""
     paths = {
         each.path for path, each in Namespace(output).walk(lambda _: False, lambda _: False) if patterns.choose(path)
     }
-    return [at for at, entry in enumerate(output.entries) if entry.path in paths]
+    return {at for at, entry in enumerate(output.entries) if entry.path in paths}
 
 
 def _without_inputs(shared: Fetch, job: JobStatus, output: Tree, root: bytes, error: StoreError) -> Tree:

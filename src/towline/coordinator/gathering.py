@@ -32,7 +32,6 @@ from towline.store.tree_content import StoredContent
 from towline.store.tree_follow import Comparing, Merge, fetched_tries, folders_lacked, refuse_if_named
 from towline.store.tree_history import Tracked
 from towline.store.tree_join import Join, Output
-from towline.store.tree_namespace import Namespace
 
 _JOBS_AT_ONCE = 8
 _OUTPUTS_AHEAD = 16
@@ -57,8 +56,8 @@ def _entries_of(output: Output) -> int:
 async def _read_output(store: StoreClient, source: Source) -> Output:
     """An output is whole without its inputs, which may have been destroyed."""
     files, sites = await _files_of(store.reader(source.output.sites), source.output.root), source.inputs.sites
-    inputs = await read_tree(store.reader(sites), source.inputs.root) if sites else Tree([])
-    return await asyncio.to_thread(lambda: Output(Namespace(files), inputs, bool(sites), files.latest_ns).indexed())
+    inputs = await read_tree(store.reader(sites), source.inputs.root) if sites else None
+    return await asyncio.to_thread(lambda: Output.of(files, inputs).indexed())
 
 
 async def _snapshot_at(reader: Reader, root: Digest) -> Snapshot:

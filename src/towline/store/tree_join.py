@@ -26,6 +26,23 @@ class Output:
     inputs: Tree  # of the job that made it
     knows_inputs: bool = True  # otherwise they were destroyed, and `inputs` is empty
     latest_ns: int = 0  # as in `Tree`
+    kept: frozenset[bytes] = frozenset()  # the inputs that the job has at most appended to, by its own record
+
+    @classmethod
+    def of(cls, files: Tree, inputs: Tree | None) -> "Output":
+        """Without `inputs`, they have been destroyed."""
+        sent, rewritten = inputs.entries if inputs else [], set(files.rewritten)
+        kept = (
+            entry.path
+            for at, (entry, origin) in enumerate(zip(files.entries, files.origins, strict=False))
+            if 0 <= origin < len(sent) and sent[origin].path == entry.path and at not in rewritten
+        )
+        return cls(Namespace(files), inputs or Tree([]), inputs is not None, files.latest_ns, frozenset(kept))
+
+    def _has_bytes_of(self, old: File, entry: File) -> bool:
+        """A delivery gives a file other extents, so those do not always tell."""
+        is_kept = entry.path in self.kept and entry.path == old.path and entry.mtime_ns == old.mtime_ns
+        return entry.size_bytes == old.size_bytes and (is_kept or entry.extents == old.extents)
 
     def indexed(self) -> "Output":
         """Works out now what a join would have to."""
@@ -81,9 +98,7 @@ class Output:
         if not isinstance(entry, File):
             return self.knows_inputs  # a link stays one only if its target is taken too
         old = before.entries.get(before.resolve(before.place_of(path)))
-        is_same = isinstance(old, File) and all(
-            getattr(old, name) == getattr(entry, name) for name in ("size_bytes", "mtime_ns", "extents")
-        )
+        is_same = isinstance(old, File) and old.mtime_ns == entry.mtime_ns and self._has_bytes_of(old, entry)
         return self.knows_inputs and not is_same and not self.is_filled_template(entry)
 
     def passes_on(self, path: bytes, entry: Named, is_maker: Callable[[int], bool]) -> bool:
@@ -103,7 +118,7 @@ class Output:
         sent = self._sent(entry)
         if sent is None or not isinstance(entry, File):
             return False
-        return (entry.size_bytes, entry.extents) != (sent.size_bytes, sent.extents)
+        return not self._has_bytes_of(sent, entry)
 
     def _sent(self, entry: Named) -> File | None:
         sent, _ = self._own.get(entry.path, (None, False))

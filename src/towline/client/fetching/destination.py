@@ -5,7 +5,7 @@ import functools
 import os
 import stat
 from collections import ChainMap
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -96,6 +96,7 @@ class Part:
     delivered: Mapping[bytes, Patterns] = field(default_factory=dict)  # those of `--deliver`, by real directory
     postponed: Mapping[bytes, Patterns] = field(default_factory=dict)  # likewise, the files that wait for the output
     put: Mapping[bytes, int] = field(default_factory=dict)  # as in `Snapshot`
+    whole: Collection[int] = ()  # the output's entries that are never written by appending
     status: JobStatus | None = None  # the job's, for the marks in the directory's receipts
     earlier_legs: Sequence[JobId] = ()  # if the job's inputs are of a release that did not list them
 
@@ -144,6 +145,7 @@ async def write_job(
             is_written_directory=part.is_written_directory,
             had_in=had_in if is_own_place else None,
             datasets=fetch.datasets,
+            whole=part.whole,
         )
         attempts, contents = 0, Contents([*filter(None, [inputs_reader]), reader])
         edited, diverged, replaced = set[bytes](), set[bytes](), set[bytes]()

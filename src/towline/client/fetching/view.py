@@ -31,6 +31,7 @@ from towline.store.tree import (
     is_within,
     parents_of,
 )
+from towline.store.tree_history import look_of
 from towline.store.tree_patterns import Patterns
 
 UNREACHED = b"outside"  # the folder for what the job wrote to a target that none of its links leads to any more
@@ -54,16 +55,26 @@ class Item:
     inode: int  # from 0, the index of the same inode in the job's inputs. Below 0 if the job made it
     was_only_appended_to: bool = False
     source: Source = Source.OWN
+    keeps_inputs_bytes: bool = False  # by the job's own record, it is an input that has at most been appended to
 
     def at(self, path: bytes) -> "Item":
-        return Item(msgspec.structs.replace(self.entry, path=path), self.inode, self.was_only_appended_to)
+        entry = msgspec.structs.replace(self.entry, path=path)
+        return Item(entry, self.inode, self.was_only_appended_to, keeps_inputs_bytes=self.keeps_inputs_bytes)
+
+    def has_bytes_of(self, other: "Item") -> bool:
+        """For two versions of one input file. A delivery gives a file other extents, so those do not always tell."""
+        own, theirs = self.entry, other.entry
+        if not (isinstance(own, File) and isinstance(theirs, File)) or self.inode != other.inode:
+            return False
+        is_kept = (self.keeps_inputs_bytes or other.keeps_inputs_bytes) and own.mtime_ns == theirs.mtime_ns
+        return own.size_bytes == theirs.size_bytes and (is_kept or own.extents == theirs.extents)
 
     def is_same(self, other: "Item | None") -> bool:
         """Whether two items for the same path are equal, ignoring the time of a directory or a link."""
         if other is None or type(self.entry) is not type(other.entry):
             return False
         if isinstance(self.entry, File):
-            return self.entry == other.entry and self.inode == other.inode
+            return look_of(self.entry) == look_of(other.entry) and self.has_bytes_of(other)
         if isinstance(self.entry, Symlink):
             return isinstance(other.entry, Symlink) and self.entry.target == other.entry.target
         return isinstance(other.entry, Directory) and self.entry.mode == other.entry.mode
@@ -72,10 +83,11 @@ class Item:
 Items = dict[bytes, Item]  # by absolute path, parents first
 
 
-def items_of(tree: Tree, directory: bytes, inputs: Items | None = None) -> Items:
+def items_of(tree: Tree, directory: bytes, inputs: Items | None = None, whole: Collection[int] = ()) -> Items:
     """Lists a tree by absolute path. For a job's output, pass its `inputs` too, so that inodes can be matched.
 
     An output that the first release wrote does not record inodes, so each changed file counts as a new one.
+    The entries of `whole` are never written by appending.
     """
     items: Items = {}
     rewritten = set(tree.rewritten)
@@ -96,9 +108,11 @@ def items_of(tree: Tree, directory: bytes, inputs: Items | None = None) -> Items
             inode = sent.inode if sent and sent.entry == msgspec.structs.replace(entry, path=path) else -1 - index
         if index in tree.linked_symlinks:
             inode = items.get(absolute(tree.entries[tree.linked_symlinks[index]].path), Item(entry, inode)).inode
-        items[path] = Item(entry, inode, bool(tree.origins) and isinstance(entry, File) and index not in rewritten).at(
-            path
-        )
+        has_grown = bool(tree.origins) and isinstance(entry, File) and index not in rewritten
+        is_input = inputs is not None and inode >= 0
+        items[path] = Item(
+            entry, inode, has_grown and index not in whole, keeps_inputs_bytes=has_grown and is_input
+        ).at(path)
     return items
 
 
@@ -118,10 +132,11 @@ class View:
         is_written_directory: bool = False,
         had_in: Callable[[bytes], Mapping[int, Had]] | None = None,
         datasets: Collection[str] = (),
+        whole: Collection[int] = (),
     ) -> None:
         """For an update, `had_in` says what a folder has had of the jobs whose changes the inputs hold.
 
-        `datasets` are the directories of the sites' copies.
+        `datasets` are the directories of the sites' copies. `whole` is as for `items_of`, of the output.
         """
         paths = inputs.paths
         self.directory = paths.directory if paths else destination
@@ -130,7 +145,7 @@ class View:
         self._destination, self._paths = destination, paths
         self._targets, self._datasets = set(paths.targets if paths else ()), set(map(os.fsencode, datasets))
         self.before = items_of(inputs, self.directory)
-        self.after = self.before if output is inputs else items_of(output, self.directory, self.before)
+        self.after = self.before if output is inputs else items_of(output, self.directory, self.before, whole)
         self._supplied, self._given = set(inputs.supplied), set(inputs.given)
         self._inherited: Items = {}  # the inputs that take the place of the destination's version whole
         self.lacking: set[bytes] = set()  # the paths at which the destination lacks an earlier job's change
@@ -245,10 +260,7 @@ class View:
             return Source.OWN
         if sent.inode in self._given:
             return Source.GIVEN if item.is_same(sent) else Source.OWN
-        now, then = item.entry, sent.entry
-        if not (isinstance(now, File) and isinstance(then, File) and item.inode == sent.inode):
-            return Source.OWN
-        return Source.FILLED if (now.size_bytes, now.extents) == (then.size_bytes, then.extents) else Source.OWN
+        return Source.FILLED if item.has_bytes_of(sent) else Source.OWN
 
     def for_copy(self, leave_out: Collection[bytes], filled: Collection[bytes] = ()) -> Items:
         """What a destination other than the submitted directory is to hold.
