@@ -17,7 +17,7 @@ from towline.client.fetching.commit import Commit
 from towline.client.fetching.contents import Contents
 from towline.client.fetching.folders import close_opened
 from towline.client.fetching.following import Chain
-from towline.client.fetching.merging import OnConflict, settle_conflicts
+from towline.client.fetching.merging import OnConflict, refuse_to_drop_lines, settle_conflicts
 from towline.client.fetching.plan import Plan, Planner, Way
 from towline.client.fetching.receipts import Arrival, Had, lacked_by
 from towline.client.fetching.record import (
@@ -145,6 +145,7 @@ async def write_job(
             is_written_directory=part.is_written_directory,
             had_in=had_in if is_own_place else None,
             datasets=fetch.datasets,
+            still_had_by=arrival.undone_but_for if arrival else None,
             whole=part.whole,
         )
         attempts, contents = 0, Contents([*filter(None, [inputs_reader]), reader])
@@ -168,6 +169,7 @@ async def write_job(
             if not await _is_borne_out(planner, plan, contents):
                 continue
             planner.with_lost_lines = with_lost_lines
+            refuse_to_drop_lines(planner, plan, view.gaps, fetch.on_conflict)
             if chosen := await settle_conflicts(planner, plan, contents, fetch.on_conflict):
                 replaced.update(chosen)
                 continue
@@ -220,6 +222,9 @@ def _note_lines(part: Part, view: View, planner: Planner, plan: Plan, arrival: A
         arrival.note_removals(plan.removals)
     if not planner.is_run:
         _note_undone(planner, plan, arrival)
+    whole = (step for step in plan.files if step.way is not Way.APPEND or not step.adding or step.adding.has_whole)
+    names = (real for step in whole for real in (*step.names, *(planner.names_of(step.old.path) if step.old else ())))
+    arrival.note_overwritten([*names, *(link.path for link in plan.links), *plan.removals])
 
 
 def _note_undone(planner: Planner, plan: Plan, arrival: Arrival) -> None:
@@ -276,7 +281,7 @@ def _plan(
         planner = Planner(root, wanted, sent, record, descent, updates, mirrors, edited, diverged)
         planner.replaced, planner.replays = replaced, fetch.replays
         if arrival:
-            planner.retried = view.retried
+            planner.retried, planner.bytes_before_rows = view.retried, view.bytes_before_rows
             planner.carried, planner.is_repeat = arrival.carried, arrival.is_repeat
         planner.is_run, planner.is_interim, planner.outdated = fetch.mirrors, part.is_interim, outdated
         planner.has_neighbours = fetch.replays or (fetch.mirrors and root in fetch.chain.had)

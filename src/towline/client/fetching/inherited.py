@@ -47,6 +47,25 @@ def lack_at(history: History, entry: _Version, had: Mapping[int, Had], forgotten
     return Lack(start or history.base, start is not None)
 
 
+@dataclass
+class Gap:
+    """Of a file that lacks lines of earlier jobs, and has some that come after those in the input."""
+
+    jobs: list[int]  # whose lines it lacks
+    size_bytes: int  # if nobody else has changed it
+
+
+def gap_in(history: History, had: Mapping[int, Had]) -> Gap | None:
+    """None unless only lines are due, and it is known of each job whether the file has its lines."""
+    marks = [had.get(each.job, Had.NOTHING) for each in history.writes]
+    due = [each for each, mark in zip(history.writes, marks, strict=True) if not mark]
+    if Had.UNKNOWN in marks or not all(each.is_append and each.job != FORGOTTEN for each in due):
+        return None
+    if not due or due == history.writes[-len(due) :]:
+        return None
+    return Gap([each.job for each in due], history.writes[-1].end - sum(each.end - each.start for each in due))
+
+
 def appenders(history: History, forgotten: Sequence[int]) -> list[int]:
     """The jobs whose lines the file holds."""
     return [job for write in history.writes if write.is_append for job in _writers(write, forgotten)]

@@ -7,13 +7,19 @@ killed fetch, or a run from before a restore, may have added the same lines.
 """
 
 import os
+from collections.abc import Mapping
 from typing import Literal
 
+from msgspec.structs import replace
+
 from towline.client.fetching.contents import Contents
+from towline.client.fetching.inherited import Gap
 from towline.client.fetching.plan import FileStep, Plan, Planner, Way
 from towline.client.fetching.record import is_as
 from towline.protocol.base import Refusal
+from towline.store.times import mtime_of
 from towline.store.tree import File
+from towline.store.tree_content import extents_within
 
 OnConflict = Literal["ask", "append", "replace"]
 _MOST_NAMED = 5
@@ -39,6 +45,22 @@ async def settle_conflicts(planner: Planner, plan: Plan, contents: Contents, cho
         more = [f"{len(doubts) - _MOST_NAMED:,} more files are in doubt too"] * (len(doubts) > _MOST_NAMED)
         raise _needs_a_choice(planner.job, "; ".join(doubts[:_MOST_NAMED] + more))
     return replaced
+
+
+def refuse_to_drop_lines(planner: Planner, plan: Plan, gaps: Mapping[bytes, Gap], choice: OnConflict) -> None:
+    """A file with a gap is written whole, which is right only if nobody else has added to it."""
+    if planner.is_run or planner.is_interim or choice == "replace":
+        return
+    for real in (real for step in plan.files if step.way is not Way.APPEND for real in gaps.keys() & step.names):
+        status, only_appends = plan.found[real], real in planner.wanted and planner.wanted[real].was_only_appended_to
+        if only_appends and status and status.st_size > gaps[real].size_bytes:
+            raise Refusal(
+                f"nothing of job {planner.job.partition(' ')[0]} was written, since {os.fsdecode(real)} has lines that"
+                f" its version lacks, and those of job {', '.join(map(str, sorted(gaps[real].jobs)))} must come first."
+                " Fetch the earlier jobs in their order, or give --replace to take its version and keep yours as"
+                " NAME.yours. To leave the file as it is, give --exclude NAME",
+                "conflict",
+            )
 
 
 def _needs_a_choice(job: str, doubt: str) -> Refusal:
@@ -76,6 +98,18 @@ async def _doubt_in_conflict(planner: Planner, plan: Plan, step: FileStep, conte
             return _RESTORED
     if planner.is_run:
         return ""
-    if sent and isinstance(sent.entry, File) and not await contents.begins_with(real, sent.entry):
+    if sent and isinstance(sent.entry, File) and not await _has_only_grown(planner, contents, sent.entry, status):
         return "has been edited since the submission, and not only added to"
     return None if status.st_size == adding.lines.end == adding.sent_bytes else adding.doubt
+
+
+async def _has_only_grown(planner: Planner, contents: Contents, sent: File, status: os.stat_result) -> bool:
+    """Earlier jobs' lines are here in the order of their fetches, and the job's input may have them in another."""
+    if await contents.begins_with(real := sent.path, sent):
+        return True
+    start, last = planner.bytes_before_rows.get(real), planner.record.written.get(real)
+    if start is None or not (last and last.is_merged) or status.st_size < sent.size_bytes:
+        return False
+    if (mtime_of(status), status.st_ctime_ns) != (last.mtime_ns, last.ctime_ns):
+        return False
+    return await contents.begins_with(real, replace(sent, size_bytes=start, extents=extents_within(sent, 0, start)))

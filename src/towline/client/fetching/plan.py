@@ -6,7 +6,7 @@ import functools
 import os
 import stat
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
@@ -131,6 +131,7 @@ class Planner:
     outdated: Collection[bytes] = ()  # the part of `sent` that was not submitted, but is left from a checkpoint
     is_repeat: bool = False  # the directory has had all of the job before, perhaps with a later one
     retried: Collection[bytes] = field(default=(), kw_only=True)  # as in `View`
+    bytes_before_rows: Mapping[bytes, int] = field(default_factory=dict, kw_only=True)  # likewise
     carried: Collection[bytes] = ()  # files that have got the job's lines with a later job's version
     replaced: set[bytes] = field(default_factory=set)  # files that the job appended to, and whose place it is to take
 

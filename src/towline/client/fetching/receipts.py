@@ -68,6 +68,7 @@ class _Mark(msgspec.Struct, array_like=True):
     holds_below: bool = True  # for every folder in the directory. One of `--writes` may leave out the job's own
     brought_by: int = 0  # the job whose fetch first brought all its files
     ended_by_at: float = 0.0  # the job had ended by then. After a restore, it may end again
+    before_undo: Had = Had.NOTHING  # what still holds of it for the files that are not in `_Marks.overwritten`
 
     def has_ended_again(self, ended_at: float) -> bool:
         return 0 < self.ended_by_at < ended_at
@@ -83,6 +84,7 @@ class _Marks(msgspec.Struct):
     ran_again: set[int] = set()  # after a restore, though they had come back before it
     with_lost_lines: set[bytes] = set()  # the files to which those, or jobs after them, may have added in the lost run
     removed: dict[int, set[bytes]] = {}  # by ended job: the paths that its fetch has removed
+    overwritten: set[bytes] = set()  # the paths that fetches have written whole while some job was undone
 
     def had(self, job: int) -> Had:
         return self.jobs[job].had if job in self.jobs else Had.NOTHING if job >= self.since else Had.UNKNOWN
@@ -92,7 +94,7 @@ class _Marks(msgspec.Struct):
         self.forget(jobs)
         self.since = min(self.since, first)
         for mark in (mark for id, mark in self.jobs.items() if id > first):  # after a restore, their ids come again
-            mark.had = Had.UNKNOWN
+            mark.had, mark.before_undo = Had.UNKNOWN, Had.NOTHING
 
     def forget(self, jobs: set[int]) -> None:
         self.jobs = {job: mark for job, mark in self.jobs.items() if job not in jobs}
@@ -305,6 +307,8 @@ class Arrival:
                 receipts.jobs.setdefault(deployment + job.id, {})  # a job has submitted it, so it has none yet
         marks = _with_marks_above(marks, directory, deployment, [job])
         self._had_in: dict[bytes, dict[int, Had]] = {directory: {id: mark.had for id, mark in marks.jobs.items()}}
+        self._undone = {id: mark.before_undo for id, mark in marks.jobs.items() if mark.before_undo > mark.had}
+        self._overwritten = marks.overwritten
         self.is_repeat = marks.had(int(job.id)) >= Had.ALL_BUT_REMOVALS
         self.carried = {real for real, ids in marks.carried.items() if int(job.id) in ids}
 
@@ -337,6 +341,10 @@ class Arrival:
             more = {id: mark.had for id, mark in marks.jobs.items() if mark.had > had.get(id, Had.NOTHING)}
             self._had_in[folder] = {**had, **more} if more else had
         return self._had_in[folder]
+
+    def undone_but_for(self, real: bytes) -> Mapping[int, Had]:
+        """What this file still has of the jobs that `undo` has taken from the directory as a whole."""
+        return {} if real in self._overwritten else self._undone
 
     def begin(self, carried: Mapping[bytes, Sequence[int]], begun_again: Iterable[bytes]) -> None:
         """Call it before any lines are written.
@@ -378,7 +386,18 @@ class Arrival:
             last = max(undone, default=0)
             for id in marks.jobs.keys() - {own, *self._earlier}:
                 if own < id <= last or marks.jobs[id].brought_by in undone:
+                    marks.jobs[id].before_undo = max(marks.jobs[id].before_undo, marks.jobs[id].had)
                     marks.jobs[id].had, marks.jobs[id].brought_by = Had.UNKNOWN, 0
+
+    def note_overwritten(self, paths: Iterable[bytes]) -> None:
+        """Call it after `undo`, and before these are written whole or removed."""
+        with self._changing() as (_, marks):
+            marks.overwritten.update(paths)
+            undone = [mark for mark in marks.jobs.values() if mark.before_undo > mark.had]
+            if not undone or len(marks.overwritten) > _MOST_REMOVALS:
+                marks.overwritten.clear()
+                for mark in undone:
+                    mark.before_undo = Had.NOTHING
 
     def end(self, had: Had, output: Container[bytes] = ()) -> None:
         """`output` has the paths that the job has left."""
@@ -397,6 +416,7 @@ class Arrival:
             marks.jobs[id] = _Mark(
                 max(mark.had, had), max(mark.submitted_by_at, self._job.submitted_at), self._holds_below
             )
+            marks.jobs[id].before_undo = mark.before_undo if had <= Had.UNKNOWN else Had.NOTHING
             marks.jobs[id].brought_by = mark.brought_by or (int(self._job.id) if had > Had.UNKNOWN else 0)
             marks.jobs[id].ended_by_at = max(mark.ended_by_at, (self._job.ended_at or 0.0) * (had > Had.UNKNOWN))
         if oldest := sorted(marks.jobs)[:-_MOST_KEPT]:

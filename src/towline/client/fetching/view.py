@@ -17,7 +17,7 @@ from dataclasses import dataclass
 
 import msgspec
 
-from towline.client.fetching.inherited import appenders, has_had_other_try, lack_at
+from towline.client.fetching.inherited import Gap, appenders, gap_in, has_had_other_try, lack_at
 from towline.client.fetching.receipts import Had
 from towline.client.fetching.record import Descent, Record, is_as
 from towline.store.tree import (
@@ -133,10 +133,12 @@ class View:
         had_in: Callable[[bytes], Mapping[int, Had]] | None = None,
         datasets: Collection[str] = (),
         whole: Collection[int] = (),
+        still_had_by: Callable[[bytes], Mapping[int, Had]] | None = None,
     ) -> None:
         """For an update, `had_in` says what a folder has had of the jobs whose changes the inputs hold.
 
         `datasets` are the directories of the sites' copies. `whole` is as for `items_of`, of the output.
+        `still_had_by` says what one file has kept of the jobs that an older one's fetch has undone.
         """
         paths = inputs.paths
         self.directory = paths.directory if paths else destination
@@ -151,6 +153,9 @@ class View:
         self.lacking: set[bytes] = set()  # the paths at which the destination lacks an earlier job's change
         self.carried: dict[bytes, list[int]] = {}  # by file: the earlier jobs whose lines come with it
         self.retried: set[bytes] = set()  # files that are due an earlier job's lines, and may have its first try's
+        self.bytes_before_rows: dict[bytes, int] = {}  # by file: where the earlier jobs' lines begin in the input
+        self.gaps: dict[bytes, Gap] = {}  # by file
+        self._still_had_by = still_had_by
         self._earlier_put: dict[bytes, int] = {}  # like `Snapshot.put`, for the jobs that this one follows
         if had_in and inputs.history:
             self._take_back(inputs, had_in)
@@ -185,10 +190,17 @@ class View:
                 self._supplied.discard(item.inode)
             if item and (jobs := appenders(history, forgotten)):
                 self.carried[path] = jobs
+                self.bytes_before_rows[path] = min(each.start for each in history.writes if each.is_append)
             entry = item.entry if item else None
-            if not (history.writes and (lack := lack_at(history, entry, had_in(parent), forgotten))):
+            had = had_in(parent)
+            kept = self._still_had_by(path) if self._still_had_by else {}
+            if kept and path in self.after and self.after[path].was_only_appended_to:
+                had = {**had, **{id: each for id, each in kept.items() if each > had.get(id, Had.NOTHING)}}
+            if not (history.writes and (lack := lack_at(history, entry, had, forgotten))):
                 continue
             self.lacking.add(path)
+            if gap := gap_in(history, had):
+                self.gaps[path] = gap
             if inputs.lineage and has_had_other_try(history, inputs.lineage, had_in(parent)):
                 self.retried.add(path)
             if item and lack.version and lack.is_start:
