@@ -31,7 +31,7 @@ from tests.support.lab import wait_until
 from towline.client import Client
 from towline.embedded import describe_local
 from towline.host.sightings import Sightings
-from towline.protocol.deployment import AgentConfig, Deployment, StoreConfig, Timing
+from towline.protocol.deployment import AgentConfig, Deployment, GatewayConfig, StoreConfig, Timing
 from towline.protocol.providers import Ec2Config, PilotRequest, SlurmConfig
 from towline.site.providers import ec2, handover, open_provider
 from towline.site.providers.base import QueueError, QueueRefusal
@@ -206,6 +206,26 @@ async def test_user_data_holds_no_secret_and_a_stranger_at_the_workers_address_g
         with pytest.raises(TimeoutError):
             await asyncio.to_thread(handover.take, server, home.authority, stolen, "0" * 64, 2.0)
     assert not stolen.exists()
+
+
+async def test_a_worker_is_launched_though_another_site_runs_its_daemons_in_batch_jobs(cloud, describe):
+    home = describe(cloud.config())
+    home.deployment.sites["there"] = replace(
+        home.deployment.sites["here"],
+        provider=SlurmConfig(env={"SLURM_JWT": "hush"}),
+        daemons="batch",
+        agents=[AgentConfig(address="login:1", path="agent")],
+        gateways=[GatewayConfig(address="login:2")],
+        stores=[StoreConfig(address="login:3", path="store")],
+    )
+    home.deployment.sites["here"].gateways = [GatewayConfig(address="127.0.0.1:1", public="127.0.0.1:2")]
+    home.save(home.deployment)
+    await open_provider(home, "here").submit(PilotRequest(id="p", nodes=1))
+    (instance,) = cloud.running()
+    packed = cloud.boot_script(instance["InstanceId"]).split("tar -xz\n")[1].split("END\n")[0]
+    with tarfile.open(fileobj=io.BytesIO(base64.b64decode(packed))) as archive:
+        assert b"hush" not in (text := archive.extractfile("deployment.toml").read())
+    assert msgspec.toml.decode(text, type=Deployment).sites["there"].daemons == "batch"
 
 
 async def test_pilots_are_found_by_name_and_other_instances_are_left_alone(cloud, describe):

@@ -28,7 +28,7 @@ from towline.host.threads import ThreadPool
 from towline.net import sockets
 from towline.protocol.base import PilotId
 from towline.protocol.identity import Identity
-from towline.protocol.providers import Ec2Config, Listed, PilotRequest
+from towline.protocol.providers import Ec2Config, Listed, PilotRequest, SlurmConfig
 from towline.site.providers import handover, shell
 from towline.site.providers.base import QueueError, QueueRefusal, Site
 
@@ -160,7 +160,10 @@ HOME=$PWD "${{become[@]}}" {shlex.join(watcher)}{listen} -- {proxy}
     def _packed_home(self) -> str:
         """The authority's certificate, and the deployment without other sites' providers, which may hold secrets."""
         home, packed = self._site.home, io.BytesIO()
-        sites = {name: replace(site, provider=None) for name, site in home.deployment.sites.items()}
+        sites = {  # a site whose daemons run in batch jobs must have a provider, so it gets a blank one
+            name: replace(site, provider=SlurmConfig() if site.daemons == "batch" else None)
+            for name, site in home.deployment.sites.items()
+        }
         deployment = replace(home.deployment, sites=sites | {self._site.name: self._site.config})
         files = {home.file: msgspec.toml.encode(deployment), home.authority: home.authority.read_bytes()}
         with tarfile.open(fileobj=packed, mode="w:gz") as archive:
