@@ -13,8 +13,9 @@ from towline.host.tasks import cancel_all, for_each
 from towline.protocol.base import Digest
 from towline.protocol.jobs import Stored
 from towline.protocol.snapshot import decode_snapshot
-from towline.store.api import Data, Reader
-from towline.store.in_place import PIECE_BYTES, count_pieces, digest_in
+from towline.store.api import Data, Reader, StoreError, is_in_dataset, is_in_place
+from towline.store.datasets.addresses import Address
+from towline.store.in_place import PIECE_BYTES, Piece, count_pieces, digest_in
 from towline.store.paged.tree import decode_paged_tree
 from towline.store.server.delivery.memory import Memory
 from towline.store.server.delivery.named_pieces import NamedPieces
@@ -46,6 +47,10 @@ def hash_piece(parts: Parts, number: int, size_bytes: int) -> bytes:
     return hasher.update(bytes(min(size_bytes, (number + 1) * PIECE_BYTES) - at)).digest()
 
 
+class SourceError(StoreError):
+    """A file's content lies in another plain file, a delivered one or a dataset's, and that cannot be read."""
+
+
 class Input(NamedTuple):
     file: File
     is_listed_as_given: bool  # in `Tree.given`
@@ -58,6 +63,7 @@ class CountedFiles:
         self._reader, self.room = reader, room
         self._trees: dict[Digest, asyncio.Future[tuple[Tree, Namespace, set[bytes]]]] = {}
         self._chunks: OrderedDict[str, asyncio.Future[Data]] = OrderedDict()
+        self._out_of_reach: dict[tuple[str, str], str] = {}  # why, by site or dataset
         self.pages, self.named = memory.pages, NamedPieces(roots, self._reader, memory.summaries)
 
     async def read_listing(self, root: Stored, patterns: Patterns) -> tuple[Tree, list[bytes]]:
@@ -128,10 +134,24 @@ class CountedFiles:
         return b"".join(pieces)
 
     async def _get(self, chunk: str) -> Data:
-        self._chunks[chunk] = getting = self._chunks.pop(chunk, None) or asyncio.ensure_future(self._reader.get(chunk))
+        self._chunks[chunk] = getting = self._chunks.pop(chunk, None) or asyncio.ensure_future(self._read(chunk))
         if len(self._chunks) > _CHUNKS_KEPT:
             self._chunks.popitem(last=False)
         return await asyncio.shield(getting)
+
+    async def _read(self, chunk: str) -> Data:
+        """A round waits only once for a source that is out of reach, however many files come from there."""
+        if not is_in_place(chunk):
+            return await self._reader.get(chunk)
+        source = ("dataset", Address.parse(chunk).dataset) if is_in_dataset(chunk) else ("site", Piece.at(chunk).site)
+        if why := self._out_of_reach.get(source):
+            raise SourceError(why)
+        try:
+            return await self._reader.get(chunk)
+        except StoreError as error:
+            if error.code == "unreachable":
+                self._out_of_reach[source] = str(error)
+            raise SourceError(str(error), error.code) from None
 
     async def close(self) -> None:
         await cancel_all([*self._chunks.values(), *self._trees.values()])

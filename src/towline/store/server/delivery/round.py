@@ -12,7 +12,7 @@ from towline.protocol.delivery import STATE_NAME, Delivered, DeliveredFile, Roun
 from towline.store.api import StoreError
 from towline.store.in_place import Piece, digest_at, is_in_place
 from towline.store.server.delivery.changed_pages import Offer
-from towline.store.server.delivery.content import CountedFiles, Parts, hash_piece
+from towline.store.server.delivery.content import CountedFiles, Parts, SourceError, hash_piece
 from towline.store.server.delivery.copies import digests_in
 from towline.store.server.delivery.destination import Destination, Draft
 from towline.store.server.delivery.judging import Found, Judge
@@ -96,7 +96,7 @@ class DeliveryRound:
 
     def _note_problem(self, path: bytes, error: OSError | StoreError) -> None:
         """Only a failure that concerns this one file is noted. Any other ends the round."""
-        if isinstance(error, StoreError) and error.code != "moved":
+        if isinstance(error, StoreError) and not isinstance(error, SourceError):
             raise error
         self._problems[path] = (error.strerror if isinstance(error, OSError) else None) or str(error)
         if isinstance(error, OSError) and error.errno in _FULL:
