@@ -1,6 +1,7 @@
 """Tells users of files that they have made in an input directory since the submission, which the job does not see."""
 
 import contextlib
+import functools
 import os
 import shlex
 from collections.abc import Collection, Mapping, Sequence
@@ -9,11 +10,12 @@ from pathlib import Path
 from towline.cli.common import as_ranges, note
 from towline.client import Client
 from towline.client.deliveries import may_be_delivered
-from towline.client.fetching.record import FetchedPaths
+from towline.client.fetching.record import FetchedPaths, is_as, written_by_runs
 from towline.client.late_inputs import directories_below
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.jobs import JobStatus
 from towline.store.api import StoreError
+from towline.store.tree import parents_of
 
 _MOST_INPUT_DIRECTORIES, _MOST_FOLDERS_IN_EACH = 16, 100
 _MOST_NAMED = 3
@@ -75,11 +77,13 @@ class LateInputs:
                 if (now := os.stat(directory).st_mtime_ns) != version:
                     names = set(os.listdir(directory))
                     self._known[top, directory] = now, known | names
-                    fetched = FetchedPaths(str(top))
+                    fetched, come_back = FetchedPaths(str(top)), functools.cache(functools.partial(_come_back, top))
                     deliveries = [each for job in jobs for each in job.deliveries]
                     for path in (os.path.join(directory, name) for name in sorted(filter(_is_users, names - known))):
                         is_result = path in fetched or os.path.realpath(path) in self._results
                         is_result = is_result or may_be_delivered(path, deliveries)
+                        real = os.path.join(os.path.realpath(directory), os.path.basename(path))
+                        is_result = is_result or real in come_back()
                         if self._to_name and not is_result and os.path.lexists(path):
                             self._tell(self._jobs[top], path)
 
@@ -89,6 +93,16 @@ class LateInputs:
             f"{path} was made after the submission, so the job does not see it: it works on a copy. To send it, run"
             f" {self._prefix}towline put {as_ranges(jobs)} {shlex.quote(path)}"
         )
+
+
+def _come_back(top: Path) -> set[str]:
+    """The untouched files of ended jobs, whose records are retired, and the folders that hold them."""
+    paths = set[bytes]()
+    for real, written in written_by_runs(os.path.realpath(bytes(top))).items():
+        with contextlib.suppress(OSError):
+            if is_as(written.entry, written.mtime_ns, os.lstat(real), real):
+                paths.update([real, *parents_of(real)])
+    return set(map(os.fsdecode, paths))
 
 
 def _is_users(name: str) -> bool:
