@@ -17,4 +17,6 @@ Found by: a model testing the operator's side
 
 **Fix.** `apply` also refuses while a job has not ended that follows one which delivered there, however many jobs lie between.
 
+At first every job with `--needs` counted, so `apply` refused for one that takes no files, which 1d6c495b rightly allowed. Now only `--input-from`, a script's dependency and a branch count: `test_it_is_not_needed_by_a_follower_that_gets_no_files`. A job that takes only files which were not delivered still counts, since the records do not say which names a pattern matched.
+
 Failing the read was rejected. A site that a node does not know may have been added by hand a moment ago, or taken out by mistake, and the job goes on once it is back. So a follower of a job that has been removed still waits for such a site.

@@ -5,9 +5,12 @@ from msgspec.structs import replace
 
 from tests.coordinator.test_deliveries import DeliveringScene
 from tests.support.scene import Scene
+from towline.coordinator.state.dependencies import Dependencies
 from towline.protocol import api
 from towline.protocol.base import Refusal
 from towline.protocol.identity import Identity
+from towline.protocol.jobs import InputFrom
+from towline.protocol.queue_job import QueueJob
 
 
 def check(scene, *without):
@@ -51,13 +54,38 @@ def test_a_site_is_needed_until_the_jobs_that_deliver_there_have_ended(monkeypat
     assert not scene.ask(api.CheckStores(leaving=["a"])).delivering
 
 
-def test_it_is_also_needed_until_the_jobs_that_follow_those_have_ended(monkeypatch):
+def follower(scene, job, **fields):
+    spec = replace(scene.users[0].specs[0], needs=[job], deliveries=[], **fields)
+    request = api.Submit(key=f"after {job}", specs=[spec], uploaded_to="a")
+    return scene.ask(request, Identity("user", scene.record(job).user))[0]
+
+
+def by_input_from(job):
+    return {"input_from": [InputFrom(jobs=[job], pattern="*.nc")]}
+
+
+def by_dependency(job):
+    return {"queue": QueueJob(queue="slurm", follows={job: "ok"})}
+
+
+@pytest.mark.parametrize("taking", [by_input_from, by_dependency])
+def test_it_is_also_needed_until_the_jobs_that_follow_those_have_ended(monkeypatch, taking):
     scene = DeliveringScene(monkeypatch)
+    monkeypatch.setattr(
+        Dependencies, "_gather", lambda self, job, _: self._release(job, scene.users[0].specs[0].inputs)
+    )
     scene.until_shown(job := scene.submit(), "completed")
-    user = Identity("user", scene.record(job).user)
-    for key in ("next", "last"):
-        spec = replace(scene.users[0].specs[0], needs=[job], deliveries=[])
-        [job] = scene.ask(api.Submit(key=key, specs=[spec], uploaded_to="a"), user)
+    for _ in ("next", "last"):
+        job = follower(scene, job, **taking(job))
         assert [scene.ask(api.CheckStores(leaving=[site])).delivering for site in "ab"] == [[job], []]
         scene.until_shown(job, "completed")
     assert not scene.ask(api.CheckStores(leaving=["a"])).delivering
+
+
+def test_it_is_not_needed_by_a_follower_that_gets_no_files(monkeypatch):
+    scene = DeliveringScene(monkeypatch)
+    scene.until_shown(job := scene.submit(), "completed")
+    waiting = follower(scene, job)
+    follower(scene, waiting, **by_input_from(waiting))
+    assert not scene.ask(api.CheckStores(leaving=["a"])).delivering
+    assert scene.record(waiting).outcome is None

@@ -3,6 +3,8 @@
 The records alone cannot tell, since a disk may have been emptied a moment ago. So the other sites are audited first.
 """
 
+from collections.abc import Iterator
+
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.replication import Replication
 from towline.coordinator.state.retention import counted_roots
@@ -10,8 +12,16 @@ from towline.coordinator.state.store_maintenance import StoreMaintenance
 from towline.protocol.api import CheckStores, StoresChecked
 from towline.protocol.base import Digest, JobId, Refusal
 from towline.protocol.identity import Identity
+from towline.protocol.jobs import JobSpec
 
 _MOST_NAMED = 10
+
+
+def _givers(spec: JobSpec) -> Iterator[JobId]:
+    """The jobs whose files it gets. The rest of its `needs` only have to end first."""
+    yield from (name for taken in spec.input_from for name in taken.jobs)
+    yield from spec.queue.follows if spec.queue else ()
+    yield from (each.parent for each in spec.branchings)
 
 
 class StoreCheck:
@@ -40,13 +50,12 @@ class StoreCheck:
         return StoresChecked(absent=absent, last_copies=count, jobs=sorted(jobs, key=int)[:_MOST_NAMED])
 
     def _delivering_to(self, sites: set[str]) -> list[JobId]:
-        """The stores drop delivered files, so the job, its branches and its followers read them at the destination."""
-        tables, readers = self._context.tables, set[JobId]()
+        """The stores drop delivered files, so the job, and each that gets its files, reads them at the destination."""
+        tables = self._context.tables
         jobs = sorted(tables.jobs.values(), key=lambda job: int(job.id)) if sites else []
+        readers = {job.id for job in jobs if any(each.site in sites for each in tables.specs[job.id].deliveries)}
         for job in jobs:
-            spec = tables.specs[job.id]
-            earlier = (*spec.needs, *(each.parent for each in spec.branchings))
-            if any(each.site in sites for each in spec.deliveries) or not readers.isdisjoint(earlier):
+            if not readers.isdisjoint(_givers(tables.specs[job.id])):
                 readers.add(job.id)
         unended = (job.id for job in jobs if job.outcome is None or job.awaits_delivery(tables.specs[job.id]))
         return [name for name in unended if name in readers][:_MOST_NAMED]
