@@ -17,6 +17,6 @@ Found by: the simulation, seed 770264 at 151cd78b
 
 **Fix.** `RanksGone` says whether the job can run again. If it would but cannot, it ends as a cancelled job does: its files are made durable first, and it uses no retry. Its reason names what was destroyed, and its history has the program's failure. Such a job also waits for a store to take its files, as one with no retry does.
 
-**Limit.** Only a loss that the coordinator knows of counts. A retry does not wait for an audit, so if the loss comes to light at the next launch, or happens after the retry was granted, the failed attempt's files are gone as after any retry.
+A loss that comes to light only after the retry was granted is [a bug of its own](granted-retry-drops-last-files.md).
 
 **Cost.** None for other jobs: no store is asked anything.

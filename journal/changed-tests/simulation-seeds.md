@@ -13,3 +13,9 @@ The check excuses more than before only for a job whose own ranks were slowed. W
 `test_a_step_may_outlast_its_pilots_only_for_a_slow_node` runs one job at half speed twice. On a slow machine it is excused, which the old check refused. With no fault it is still a breach.
 
 The seed was 770128: see [the bug](../bugs/simulation-blames-a-step-that-a-slow-node-stretched.md).
+
+## An output's epoch
+
+This awaits a second reader too.
+
+`_judge_change` in `tests/simulation/commits.py` required every output to be of the job's newest epoch. But a retry's launch is often what finds the inputs destroyed, so that rule demanded [the loss of the failed attempt's files](../bugs/granted-retry-drops-last-files.md). It now allows an older epoch only if the job has failed with `DataDestroyed` or `TieLost`, and no later epoch was ever recorded as started. That is weaker for this one case. Completed and cancelled jobs, other failures and checkpoints are judged as before.

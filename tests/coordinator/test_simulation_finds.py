@@ -15,6 +15,7 @@ from tests.support.scene import Scene
 from towline.coordinator.state import epochs
 from towline.coordinator.state.tables import read_meta
 from towline.pilot.lead.cutter import Cutter
+from towline.protocol import api
 from towline.protocol.causes import DataUnreadable
 from towline.protocol.orders import Broken
 from towline.protocol.stops import StepTooLong
@@ -235,3 +236,62 @@ def test_a_step_may_outlast_its_pilots_only_for_a_slow_node(is_slowed_by_a_fault
     assert isinstance(scene.record(job).state.cause, StepTooLong)
     with contextlib.nullcontext() if is_slowed_by_a_fault else pytest.raises(Breach, match="reached no checkpoint"):
         scene.settle()
+
+
+def hold_before_its_retry():
+    scene = Scene("abc", compute="c")
+    job = scene.submit(steps=60, fails_at=40, retries=1, checkpoint_every_s=1e4)
+    scene.until(lambda: any(gang.steps > 38 for gang in scene.gangs))
+    scene.until(lambda: scene.record(job).exit, step_s=0.001)
+    exit = scene.record(job).exit
+    scene.ask(api.Steer(action="hold", ids=[job]))
+    scene.until(lambda: scene.record(job).retries_used)
+    scene.wait(200)
+    assert scene.record(job).epoch == 1
+    return scene, job, exit.root
+
+
+@pytest.mark.parametrize("is_found_by_the_launch", [True, False])
+def test_a_failed_attempt_keeps_its_files_if_its_inputs_are_destroyed_before_its_retry(is_found_by_the_launch):
+    scene, job, files = hold_before_its_retry()
+    scene.destroy(scene.users[0].specs[0].inputs)
+    if is_found_by_the_launch:
+        scene.ask(api.Steer(action="release", ids=[job]))
+    scene.until(lambda: scene.record(job).outcome, limit_s=5000, step_s=1)
+    record = scene.record(job)
+    assert (record.outcome, record.output, record.state.loss) == ("failed", files, None)
+    assert record.epoch == 1 + is_found_by_the_launch
+    assert "every copy of its inputs has been destroyed" in str(record.state)
+    scene.settle()
+
+
+def test_a_failed_attempts_files_outlast_a_launch_that_was_lost_unheard():
+    scene, job, files = hold_before_its_retry()
+    scene.ask(api.Steer(action="release", ids=[job]))
+    scene.until(lambda: scene.record(job).epoch == 2, step_s=0.0001)
+    scene.kill_pilots()
+    scene.ask(api.Steer(action="hold", ids=[job]))
+    scene.destroy(inputs := scene.users[0].specs[0].inputs)
+    scene.wait(2)
+    scene.find_leader(None).state._maintenance.recheck(inputs)
+    scene.until(lambda: scene.record(job).outcome, limit_s=30, step_s=0.001)
+    assert "What was stored of it is kept" in str(scene.record(job).state)
+    scene.until(lambda: scene.record(job).output == files)
+    scene.settle()
+
+
+def test_a_failed_attempts_files_go_once_its_retry_has_started():
+    scene, job, files = hold_before_its_retry()
+    assert scene.servers_with(files)
+    scene.work_of = lambda launch, rank, step: 10.0
+    scene.ask(api.Steer(action="release", ids=[job]))
+    scene.until(lambda: not scene.servers_with(files))
+    assert scene.record(job).ranks == "running"
+
+
+def test_a_failed_attempts_files_go_when_their_room_is_needed():
+    scene, job, files = hold_before_its_retry()
+    assert scene.servers_with(files)
+    scene.faults.strike("storage_full", "c", 1000)
+    scene.until(lambda: not scene.servers_with(files))
+    assert scene.record(job).outcome is None

@@ -15,6 +15,7 @@ from towline.coordinator.state.story import read_story
 from towline.coordinator.state.tables import Tables, read_meta
 from towline.protocol.base import Digest, Incarnation, JobId
 from towline.protocol.jobs import JobSpec
+from towline.protocol.stops import DataDestroyed, TieLost
 
 if TYPE_CHECKING:
     from tests.simulation.world import World
@@ -34,6 +35,7 @@ class History:
     counted: dict[JobId, list[Digest]] = field(default_factory=dict)  # every checkpoint that has ever counted
     resumes: dict[JobId, Digest | None] = field(default_factory=dict)  # of the newest epoch
     epochs: dict[Incarnation, None] = field(default_factory=dict)
+    started: dict[JobId, int] = field(default_factory=dict)  # the newest epoch whose ranks are known to have run
 
     def copy(self) -> "History":
         return History(**{name: dict(table) for name, table in vars(self).items()})
@@ -156,9 +158,17 @@ class Commits:
                 self._require_durable(event.files, f"a put into job {job.id}")
         if job.incarnation and job.incarnation.id.epoch > old.epoch:
             self._judge_new_epoch(job)
+        if job.incarnation and job.incarnation.started_at is not None:
+            self.history.started[job.id] = job.epoch
         if job.output and not old.output:
-            require(self._stores.contents[job.output].epoch == job.epoch, f"job {job.id} kept an older epoch's output")
+            require(self._is_of_last_run(job, job.output), f"job {job.id} kept an older epoch's output")
             self._require_durable(job.output, f"the output of job {job.id}")
+
+    def _is_of_last_run(self, job: Job, output: Digest) -> bool:
+        """An epoch does not count if it never started, and the job has failed since it had nothing to start from."""
+        epoch = self._stores.contents[output].epoch
+        could_not_start = job.outcome == "failed" and isinstance(job.state.cause, DataDestroyed | TieLost)
+        return epoch == job.epoch or (could_not_start and self.history.started.get(job.id, 0) <= epoch < job.epoch)
 
     def _judge_checkpoints(self, old: Job, job: Job) -> None:
         require(job.checkpoints[: len(old.checkpoints)] == old.checkpoints, "a counted checkpoint was unlisted")

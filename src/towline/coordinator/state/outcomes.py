@@ -21,6 +21,7 @@ class Outcomes:
         self._incarnations = incarnations
         self._copying: dict[JobId, Copying] = {}
         self._rechecked: dict[JobId, set[Digest]] = {}  # what has been looked for since the job's output was lost
+        self._with_former_exit: set[JobId] = set()
         context.observers.append(self._follow)
 
     def exited(self, job: Job, report: Exited) -> None:
@@ -120,6 +121,11 @@ class Outcomes:
     def _follow(self, job: Job, transition: Transition) -> None:
         if isinstance(transition.event, events.LateFilesStored) or (transition.had_exit and job.exit is None):
             self.forget(job.id)
+            self._context.garbage_marks += 1
+        if job.former_exit:
+            self._with_former_exit.add(job.id)
+        elif job.id in self._with_former_exit:
+            self._with_former_exit.remove(job.id)
             self._context.garbage_marks += 1
 
     def _is_within_reach(self, copying: Copying) -> bool:

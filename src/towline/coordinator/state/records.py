@@ -220,6 +220,7 @@ class Job(Record, omit_defaults=True):
     cpu_flags: list[str] = []  # this and `level` are fixed at the job's first launch
     level: int = FIRST_LEVEL
     retries_used: int = 0
+    former_exit: Exit | None = None  # a failed attempt's files, until its retry has started
     # These four count since the last checkpoint.
     struck_places: list[Place] = []  # the node of each fault and failure, unless that was known to be sick
     faults_on_healthy_pilots: int = 0

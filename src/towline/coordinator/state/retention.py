@@ -160,6 +160,8 @@ class Retention:
                     note_written(candidate.root, candidate.sources)
             if job.exit and job.exit.root not in withdrawn:
                 note_written(job.exit.root, job.exit.sources)
+            if job.former_exit and site in job.former_exit.sources:
+                note(job.former_exit.root, job.former_exit.sources)
             if (incarnation := job.incarnation) and not incarnation.closed:
                 # A failed cut's hold has ended too. The lead builds no later cut on a cut that it could not store.
                 answered = max(incarnation.stored_cut, incarnation.answered_cut)

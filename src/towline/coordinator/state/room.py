@@ -6,7 +6,8 @@ each other. Its size is only a guess, so one that seems not to fit is still trie
 Room is made a step at a time, and each step is judged by what the stores report after the next collection. So bytes
 that another root shares are never counted as freed. In order:
 
-1. Garbage, such as failed cuts, and uploads that have stood still for `patience_s`.
+1. Garbage, such as failed cuts. Then uploads that have stood still for `patience_s`, and the files of failed attempts
+   that wait for their retries.
 2. Copies that are only a cache, and then those that enough other sites hold too (`spare_copies.py`).
 3. Cuts that are stuck, and that a newer one has overtaken.
 4. The older checkpoint, while the newest is whole at enough sites and nobody reads the older.
@@ -28,7 +29,7 @@ from dataclasses import dataclass, field
 
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.lifecycle import Lifecycle
-from towline.coordinator.state.machine.events import CopyAimed, CutGivenUp, OlderCheckpointFreed
+from towline.coordinator.state.machine.events import CopyAimed, CutGivenUp, FormerExitFreed, OlderCheckpointFreed
 from towline.coordinator.state.output_turns import OutputTurns
 from towline.coordinator.state.records import Job
 from towline.coordinator.state.removed_side_jobs import give_up_removed_side_jobs
@@ -251,7 +252,11 @@ class Room:
             self._collect_soon(room, storage)
         elif storage.measured_since_s < room.acted_at_s:
             return
-        elif self._retention.give_up_idle_uploads(site) or give_up_removed_side_jobs(self._context):
+        elif (
+            self._retention.give_up_idle_uploads(site)
+            or self._drop_former_exits(site)
+            or give_up_removed_side_jobs(self._context)
+        ):
             self._collect_soon(room, storage)
         elif storage.keeps_caches and len(self._sites) > self._context.deployment.copies:
             storage.keeps_caches = False
@@ -274,6 +279,12 @@ class Room:
 
     def _begun(self) -> Iterator[Job]:
         return iter(list(self._context.tables.index.begun.values()))
+
+    def _drop_former_exits(self, site: str) -> bool:
+        jobs = [job for job in self._begun() if job.former_exit and site in job.former_exit.sources]
+        for job in jobs:
+            self._context.apply(job, FormerExitFreed())
+        return bool(jobs)
 
     def _drop_stuck_cuts(self, site: str) -> bool:
         stuck = {

@@ -58,7 +58,7 @@ def _some(jobs: list[str]) -> str:
 
 
 def _uncounted_roots(job: Job) -> list[Digest]:
-    return [each.root for each in job.candidates] + ([job.exit.root] if job.exit and job.exit.root else [])
+    return [each.root for each in (*job.candidates, job.exit, job.former_exit) if each and each.root]
 
 
 class StoreMaintenance:

@@ -203,7 +203,7 @@ def count_cut(change: Change, event: events.CutCounted) -> None:
     job, incarnation, candidate = change.job, change.incarnation, change.job.candidate(event.cut)
     number = job.checkpoints[-1].number + 1 if job.checkpoints else 1
     job.kept = [*job.kept, Checkpoint(number=number, root=candidate.root)][-KEPT_CHECKPOINTS:]
-    job.missing = []
+    job.missing, job.former_exit = [], None
     status = CheckpointStatus(number=number, epoch=job.epoch, sites=event.sites)
     job.checkpoints = [*job.checkpoints[1 - MAX_HISTORY :], status]
     job.candidates = [each for each in job.candidates if each.cut > candidate.cut]
@@ -234,6 +234,10 @@ def count_cut(change: Change, event: events.CutCounted) -> None:
 
 def free_older_checkpoint(change: Change, _: events.OlderCheckpointFreed) -> None:
     change.job.kept = change.job.kept[-1:]
+
+
+def free_former_exit(change: Change, _: events.FormerExitFreed) -> None:
+    change.job.former_exit = None
 
 
 def set_checkpoint_aside(change: Change, event: events.CheckpointLost) -> None:

@@ -268,6 +268,10 @@ class OlderCheckpointFreed(Event):
     pass
 
 
+class FormerExitFreed(Event):
+    pass
+
+
 class CheckpointLost(Event):
     checkpoint: Checkpoint
 

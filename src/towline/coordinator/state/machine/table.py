@@ -76,6 +76,7 @@ _on(events.CutStranded, _WITH_CUTS, transitions.strand_cut)
 _on(events.CutGivenUp, _WITH_CUTS, bookkeeping.give_up_cut)
 _on(events.CutCounted, _WITH_CUTS, bookkeeping.count_cut)
 _on(events.OlderCheckpointFreed, OPEN, bookkeeping.free_older_checkpoint)
+_on(events.FormerExitFreed, OPEN, bookkeeping.free_former_exit)
 _on(events.CheckpointLost, OPEN, bookkeeping.set_checkpoint_aside)
 _on(events.CheckpointFound, GONE, bookkeeping.take_checkpoint_back)
 

@@ -5,6 +5,7 @@
 - A failure is judged only when the ranks are gone. If a pilot or a site was lost before then, the ranks may have failed
   because of that, so the job runs again and uses no retry. It is excused only so often, or a program that takes its
   pilot down with it would never end. The same goes for a failure on a node that is sick.
+- A failed attempt's files are kept until its retry has started. If that never can, they become the job's output.
 - Towline's own faults fail a job once they have come on different nodes, or on all that the job can have.
 - A job that is to end before its program has first stores that decision. If the program exits by itself meanwhile, that
   exit counts instead.
@@ -39,7 +40,15 @@ from towline.coordinator.state.networks import expected_network
 from towline.coordinator.state.records import MAX_HISTORY, MAX_HOSTS_LISTED, IncarnationRecord, Job
 from towline.protocol import stops
 from towline.protocol.base import Digest, Incarnation
-from towline.protocol.causes import Failure, FileLacking, NetworkFault, NodeFault, NodeTrouble, PilotEnded
+from towline.protocol.causes import (
+    DataUnreadable,
+    Failure,
+    FileLacking,
+    NetworkFault,
+    NodeFault,
+    NodeTrouble,
+    PilotEnded,
+)
 from towline.protocol.jobs import IncarnationStatus
 from towline.protocol.levels import LEVEL
 from towline.protocol.steps import MAIN
@@ -109,7 +118,7 @@ def _drop_older_hosts(job: Job) -> None:
 def start(change: Change, _: events.Started) -> None:
     _set_ranks(change.job, "running")
     change.incarnation.started_at = change.incarnation.useful_until_at = change.at
-    change.job.false_starts = 0
+    change.job.false_starts, change.job.former_exit = 0, None
     change.narrate("started", "all ranks run")
 
 
@@ -178,15 +187,15 @@ def _judge_failure(change: Change, exit: Exit, failure: Failure, event: events.R
             _set_exit(job, replace(exit, failure=None, is_cut_short=True))
     elif is_excused:
         job.excused_failures += 1
-        _set_exit(job, None)
+        _set_exit_aside(job, exit)
         change.narrate("excused", f"{excuse}, so it runs again: {failure}")
     elif older_site and may_lack_instruction:
         change.incarnation.lacking_site = older_site  # it keeps off from now on, so this ends when none is left
-        _set_exit(job, None)
+        _set_exit_aside(job, exit)
         change.narrate("excused", f"{older_site} may lack an instruction, so it runs elsewhere: {failure}")
     elif job.retries_used < retries:
         job.retries_used += 1
-        _set_exit(job, None)
+        _set_exit_aside(job, exit)
         change.narrate("retried", f"retry {job.retries_used} of {retries}, after: {failure}")
 
 
@@ -202,6 +211,7 @@ def take_exit(change: Change, event: events.Exited) -> None:
         change.narrate("killed", f"{event.killed} still ran in the background, and was killed")
     incarnation.disturbed |= event.was_hindered
     drop_cuts(job)
+    job.former_exit = None
     _stop(change, stops.ProgramEnded(has_failed=failure is not None))
     _set_exit(job, Exit(root=event.root, sources=event.sites, at=change.at, failure=failure, calls=event.calls))
 
@@ -285,6 +295,13 @@ def finish_termination(change: Change, event: events.TerminationOver) -> None:
 
 
 def fail(change: Change, event: events.CannotRun) -> None:
+    job = change.job
+    if job.former_exit and not (job.is_terminating or job.candidates):
+        _set_exit(job, job.former_exit)
+        incarnation, job.former_exit = change.incarnation, None
+        incarnation.closed |= isinstance(incarnation.stop_cause, DataUnreadable)
+        if incarnation.closed:  # otherwise it may have run unheard, and only an ended job takes newer files
+            return _terminate(change, "failed", event.cause)
     _end(change, "failed", event.cause)
 
 
@@ -347,6 +364,13 @@ def _set_exit(job: Job, exit: Exit | None) -> None:
         job.state = Committing(ranks=job.ranks, exit=exit) if exit else _NAMED_AFTER[job.ranks]
 
 
+def _set_exit_aside(job: Job, exit: Exit) -> None:
+    """For a job that is to run again. One that has lacked room would wait for the room of these very files."""
+    if exit.root and not job.awaited_bytes:
+        job.former_exit = _as_they_stood(exit.root, exit.sources, exit.at, exit.calls)
+    _set_exit(job, None)
+
+
 def _stop(change: Change, cause: StopCause) -> None:
     if change.job.is_live:
         _set_ranks(change.job, "stopping")
@@ -392,11 +416,12 @@ def _end(
     exit, output, loss = job.exit, None, None
     if exit and sites is not None:
         output, exit = exit.root, None
-    elif job.incarnation and (unsaved or not _is_all_kept(change)):
+    elif job.incarnation and (exit or unsaved or not _is_all_kept(change)):
         loss = _book_loss(change, unsaved)
         if exit is None and job.candidates:
             exit = _as_they_stood((cut := job.candidates[-1]).root, cut.sources, cut.taken_at, cut.calls)
     drop_cuts(job)
+    job.former_exit = None
     job.kept, job.missing = ([], []) if outcome == "completed" else (job.kept[-1:], job.missing)
     job.state = Ended(
         ranks=job.ranks,
