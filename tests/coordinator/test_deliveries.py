@@ -209,3 +209,13 @@ def test_the_last_round_keeps_nothing_for_a_reader_who_has_just_finished(monkeyp
     scene.ask(api.Pin(id=job, root=scene.record(job).kept[-1].root, for_s=for_s, reader="ls"))
     scene.until_shown(job, "completed")
     assert {len(each.roots) for each in scene.rounds if each.closes} == {roots}
+
+
+def test_only_a_rerun_that_is_made_ends_a_failed_jobs_delivery(scene):
+    scene.problem = "a file is in the way"
+    scene.until_shown(job := scene.submit(steps=10, fails_at=5), "failed")
+    with pytest.raises(Refusal, match="memory"):
+        scene.ask(api.Rerun(key="refused", ids=[job], memory_per_rank_bytes=-1), OWNER)
+    assert scene.record(job).delivery.stage == "shown"
+    scene.ask(api.Rerun(key="again", ids=[job]), OWNER)
+    assert scene.record(job).delivery.stage == "given up"

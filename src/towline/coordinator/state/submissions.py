@@ -65,6 +65,7 @@ class _Pending:
     once: str
     reruns: Sequence[JobId]
     puts: Sequence[list[UserEvent]]  # for each of `reruns`, those that the new job gets too
+    replaced: Sequence[JobId]
     copying: list[Copying] = field(default_factory=list)
     durable: list[Copying] = field(default_factory=list)
 
@@ -152,11 +153,13 @@ class Submissions:
         listed: bool = False,
         once: str = "",
         reruns: Sequence[JobId] = (),
+        replaced: Sequence[JobId] = (),
     ) -> list[JobId] | int:
         """Returns the jobs if the key is known, and else the ticket of an AnswerSubmission to come.
 
         `starts`, if any, says for each spec from which checkpoint it goes on.
         `reruns`, if any, has for each the job that it repeats. A new job that needs one of those waits for its repeat.
+        `replaced` are those, and the later legs that they will submit again.
         """
         check_key(key)
         name = submission_name(user, key)
@@ -185,7 +188,7 @@ class Submissions:
             covered = set(new_roots)
             roots = deque([*uploaded, *(root for root in needed if root not in covered)])
             self._pending[name] = _Pending(
-                self._context.new_ticket(), user, specs, uploaded, roots, starts, lists, once, reruns, puts
+                self._context.new_ticket(), user, specs, uploaded, roots, starts, lists, once, reruns, puts, replaced
             )
             self._changed[name] = None
             self._retention.note_used([name])
@@ -287,6 +290,8 @@ class Submissions:
         for copying in pending.durable:
             for root in pending.listed.get(copying.root, [copying.root]):
                 self._replication.record(dataclasses.replace(copying, root=root))
+        for earlier in filter(None, map(tables.jobs.get, pending.replaced)):  # the rerun delivers to the same places
+            context.apply(earlier, DeliveryGivenUp())
         jobs, repeats = [], {old: str(tables.meta.next_job + index) for index, old in enumerate(pending.reruns)}
         for index, spec in enumerate(pending.specs):
             job = self._new_job(str(tables.meta.next_job), pending.user, name, spec)

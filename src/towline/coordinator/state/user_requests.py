@@ -242,11 +242,11 @@ class UserRequests:
                     f"job {job.id} did without job {min(lacked, key=int)}, and its rerun would too. Rerun it by itself,"
                     " or else rerun the others and submit it again"
                 )
-        for job in named:  # the rerun delivers to the same places
-            self.context.apply(job, events.DeliveryGivenUp())
         starts = [events.Continued(job) if request.from_checkpoint else branches.start_again(job) for job in jobs]
-        reruns = [job.id for job in jobs]
-        return self.submissions.submit(who.name, request.key, specs, starts, once=request.key, reruns=reruns)
+        reruns, replaced = [job.id for job in jobs], [job.id for job in named]
+        return self.submissions.submit(
+            who.name, request.key, specs, starts, once=request.key, reruns=reruns, replaced=replaced
+        )
 
     def _branch(self, who: Identity, request: api.Branch) -> list[JobId] | int:
         context, submissions, key = self.context, self.submissions, request.key
