@@ -89,3 +89,22 @@ def test_it_is_not_needed_by_a_follower_that_gets_no_files(monkeypatch):
     follower(scene, waiting, **by_input_from(waiting))
     assert not scene.ask(api.CheckStores(leaving=["a"])).delivering
     assert scene.record(waiting).outcome is None
+
+
+@pytest.mark.parametrize(
+    ("roots", "is_needed"),
+    [
+        ([], True),
+        (["/other", "/there/below"], True),
+        (["/{user}"], True),
+        (["/other", "/there"], False),
+        (["/"], False),
+    ],
+)
+def test_a_root_is_needed_until_the_jobs_that_deliver_below_it_have_ended(monkeypatch, roots, is_needed):
+    scene = DeliveringScene(monkeypatch)
+    job = scene.submit(steps=10)
+    assert scene.ask(api.CheckStores(roots={"a": roots})).delivering == [job] * is_needed
+    assert not scene.ask(api.CheckStores(roots={"b": roots})).delivering
+    scene.until_shown(job, "completed")
+    assert not scene.ask(api.CheckStores(roots={"a": roots})).delivering

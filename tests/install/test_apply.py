@@ -258,6 +258,18 @@ def test_a_job_that_only_awaits_its_delivery_has_nothing_to_save(start):
     assert sites.job(2)["held"] and sites.job(3)["state"] == "paused"
 
 
+def test_a_root_stays_while_a_job_delivers_below_it(start):
+    sites = start("a")
+    sites.start_jobs()
+    sites.block_a_delivery()
+    pids = sites.pids()
+    with sites.editing() as settings:
+        settings["sites"]["a"]["deliver_roots"] = [str(sites.top / "other")]
+    with pytest.raises(Refusal, match="such as 3, may need files that are delivered below it"):
+        apply(sites)
+    assert sites.pids() == pids
+
+
 def test_nothing_restarts_while_a_store_that_the_coordinator_would_await_is_out_of_reach(start, monkeypatch):
     sites = start("abc")
     monkeypatch.setattr(service, "_JOIN_WITHIN_S", 1.0)

@@ -83,3 +83,13 @@ def test_all_replicas_restart_once_one_is_revoked(home):
     credentials.revoke(home, [home.credential(Identity("coordinator", "2", "c"))], [])
     deploy.initialise(home, [])
     assert [site for site in "abcd" if settings_digest(home, site) != before[site]] == list("abc")
+
+
+@pytest.mark.parametrize(
+    ("roots", "is_narrowed"),
+    [([], True), (["/new"], True), (["/old/{user}/runs"], True), (["/new", "/old/{user}"], False), (["/old/"], False)],
+)
+def test_a_root_is_given_up_unless_it_lies_below_one_that_is_left(change, roots, is_narrowed):
+    change.before.sites["a"].deliver_roots, change.after.sites["a"].deliver_roots = ["/old/{user}"], roots
+    assert change.narrowed_roots == ({"a": roots} if is_narrowed else {})
+    assert not problem(change) and ("deliver_roots" in problem(change, is_upgrade=True)) == is_narrowed

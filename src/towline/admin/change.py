@@ -2,11 +2,13 @@
 
 from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass
+from pathlib import PurePath
 
 import msgspec
 
 from towline.host.services import services
-from towline.protocol.deployment import CoordinatorConfig, Deployment
+from towline.protocol.delivery import roots_for
+from towline.protocol.deployment import USER_FIELD, CoordinatorConfig, Deployment
 from towline.protocol.providers import LocalConfig
 
 # Settings of a site that only its own daemons and the coordinators read. Any other restarts every site.
@@ -61,6 +63,20 @@ class Change:
         return [name for name in self.after.sites if name not in self.before.sites]
 
     @property
+    def narrowed_roots(self) -> dict[str, list[str]]:
+        """The `deliver_roots` that are left to each site that stays, and loses one."""
+
+        def is_kept(root: str, left: list[str]) -> bool:
+            return any(PurePath(root).is_relative_to(each) for each in left)
+
+        left = {name: roots_for(self.after, name, USER_FIELD) for name in self.before.sites if name in self.after.sites}
+        return {
+            name: roots
+            for name, roots in left.items()
+            if not all(is_kept(root, roots) for root in roots_for(self.before, name, USER_FIELD))
+        }
+
+    @property
     def parts_sites(self) -> bool:
         """Whether a site with one file may be unable to reach a daemon that runs with the other."""
 
@@ -104,6 +120,11 @@ class Change:
             yield (
                 f"the sites run another release, and an upgrade cannot also take away a site or a store ({names}). "
                 f"Undo that edit, run `towline apply`, and then make it again. {IF_GONE}"
+            )
+        if is_upgrade and (names := ", ".join(self.narrowed_roots)):
+            yield (
+                f"the sites run another release, and an upgrade cannot also take away one of the `deliver_roots` "
+                f"({names}). Undo that edit, run `towline apply`, and then make it again"
             )
         if len(moved) > 1:
             yield f"{len(moved)} coordinators would lose their disks together: replace one, and apply that, at a time"

@@ -107,6 +107,8 @@ class Rollout:
         self._require_sound_stores()
         if self._health.is_led and (leaving := sorted(losing.intersection(change.leaving))):
             service.require_no_deliveries(self._earlier, leaving)
+        if self._health.is_led and (roots := change.narrowed_roots):
+            service.require_unneeded_roots(self._earlier, roots)
         if losing:
             self._tell(f"checking that what is stored at {', '.join(sorted(losing))} has other copies")
             service.require_other_copies(self._earlier, sorted(losing))

@@ -125,6 +125,16 @@ def require_no_deliveries(home: Home, leaving: list[str]) -> None:
         )
 
 
+def require_unneeded_roots(home: Home, roots: dict[str, list[str]]) -> None:
+    """`roots` are those that stay."""
+    if jobs := _ask(home, api.CheckStores(roots=roots), api.StoresChecked).delivering:
+        raise Refusal(
+            f"the edit takes away one of the `deliver_roots` of {' or '.join(roots)}, but jobs that have not ended, "
+            f"such as {', '.join(jobs)}, may need files that are delivered below it, of which the stores keep no copy. "
+            "Nothing has been changed. Keep it listed until those jobs have ended, and you have fetched what you need"
+        )
+
+
 def _check(home: Home, sites: list[str]) -> api.StoresChecked:
     request = api.CheckStores(without=sites, token=secrets.token_hex(8))
     while (found := _ask(home, request, api.StoresChecked)).is_auditing:

@@ -217,6 +217,7 @@ class CheckStores(Message):
     without: list[str] = []  # the sites that are to lose a store
     token: str = ""
     leaving: list[str] = []  # instead of `without`: the sites that are to be taken out altogether
+    roots: dict[str, list[str]] = {}  # likewise: the `deliver_roots` that are left to each site that is to lose one
 
 
 class StoresChecked(Record):
@@ -224,7 +225,7 @@ class StoresChecked(Record):
     is_auditing: bool = False  # the rest is not known yet: ask again with the same token
     last_copies: int = 0  # inputs, checkpoints and outputs that only the sites of `without` are known to hold
     jobs: list[JobId] = []  # some of those that they belong to
-    delivering: list[JobId] = []  # some unended jobs that may need files which are delivered to a site of `leaving`
+    delivering: list[JobId] = []  # some unended jobs that may need files which `leaving` or `roots` put out of reach
 
 
 class GetSites(Message):

@@ -3,6 +3,7 @@
 import math
 import os
 import re
+from collections.abc import Iterable
 
 from towline.protocol.api import MAX_JOBS_PER_REQUEST, Branch, PutFiles
 from towline.protocol.base import Refusal
@@ -58,6 +59,10 @@ def check_specs(specs: list[JobSpec], deployment: Deployment) -> None:
         _check_nodes(spec, deployment)
 
 
+def lies_below(directory: str, roots: Iterable[str]) -> bool:
+    return any(is_within(directory, root.rstrip("/")) for root in roots)
+
+
 def check_deliveries(specs: list[JobSpec], user: str, deployment: Deployment, *, is_fenced: bool) -> None:
     """The site checks again, since only it knows where its links lead."""
     _require(
@@ -74,7 +79,7 @@ def check_deliveries(specs: list[JobSpec], user: str, deployment: Deployment, *,
         roots = roots_for(deployment, site, user) if config.deliver_roots or not is_fenced else []
         allowed = f"it is not below {' or '.join(roots)}" if roots else "the site allows no directory"
         _require(
-            any(is_within(directory, root.rstrip("/")) for root in roots),
+            lies_below(directory, roots),
             f"{refused}: {allowed}. An admin can list more in the site's `deliver_roots`",
         )
 

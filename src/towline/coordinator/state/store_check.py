@@ -5,14 +5,18 @@ The records alone cannot tell, since a disk may have been emptied a moment ago. 
 
 from collections.abc import Iterator
 
+from towline.coordinator.state.admission import lies_below
 from towline.coordinator.state.context import Context
+from towline.coordinator.state.records import Job
 from towline.coordinator.state.replication import Replication
 from towline.coordinator.state.retention import counted_roots
 from towline.coordinator.state.store_maintenance import StoreMaintenance
 from towline.protocol.api import CheckStores, StoresChecked
 from towline.protocol.base import Digest, JobId, Refusal
+from towline.protocol.delivery import roots_for
+from towline.protocol.deployment import USER_FIELD
 from towline.protocol.identity import Identity
-from towline.protocol.jobs import JobSpec
+from towline.protocol.jobs import Delivery, JobSpec
 
 _MOST_NAMED = 10
 
@@ -35,7 +39,7 @@ class StoreCheck:
         storage, leaving = self._replication.storage, set(request.without)
         absent = [site for site, each in storage.items() if not each.has_all_servers]
         if not leaving:
-            return StoresChecked(absent=absent, delivering=self._delivering_to(set(request.leaving)))
+            return StoresChecked(absent=absent, delivering=self._deprived_by(request))
         if request.token != self._token:
             self._token, self._asked_s = request.token, self._context.now_s
             self._maintenance.audit_all()
@@ -49,16 +53,26 @@ class StoreCheck:
         count, jobs = self._dependents(leaving, sound)
         return StoresChecked(absent=absent, last_copies=count, jobs=sorted(jobs, key=int)[:_MOST_NAMED])
 
-    def _delivering_to(self, sites: set[str]) -> list[JobId]:
+    def _deprived_by(self, request: CheckStores) -> list[JobId]:
         """The stores drop delivered files, so the job, and each that gets its files, reads them at the destination."""
         tables = self._context.tables
-        jobs = sorted(tables.jobs.values(), key=lambda job: int(job.id)) if sites else []
-        readers = {job.id for job in jobs if any(each.site in sites for each in tables.specs[job.id].deliveries)}
+        jobs = sorted(tables.jobs.values(), key=lambda job: int(job.id)) if request.leaving or request.roots else []
+        readers = {
+            job.id for job in jobs for each in tables.specs[job.id].deliveries if self._is_cut_off(job, each, request)
+        }
         for job in jobs:
             if not readers.isdisjoint(_givers(tables.specs[job.id])):
                 readers.add(job.id)
         unended = (job.id for job in jobs if job.outcome is None or job.awaits_delivery(tables.specs[job.id]))
         return [name for name in unended if name in readers][:_MOST_NAMED]
+
+    def _is_cut_off(self, job: Job, delivery: Delivery, request: CheckStores) -> bool:
+        site, deployment = delivery.site, self._context.deployment
+        if site not in request.roots or site not in deployment.sites:
+            return site in request.leaving
+        left = (root.replace(USER_FIELD, job.user) for root in request.roots[site])
+        was_allowed = lies_below(delivery.directory, roots_for(deployment, site, job.user))
+        return was_allowed and not lies_below(delivery.directory, left)
 
     def _dependents(self, leaving: set[str], sound: set[str]) -> tuple[int, set[JobId]]:
         """How many roots have no sound copy elsewhere, and some of their jobs. The archive is judged by its groups."""
