@@ -16,6 +16,6 @@ The seed was 770128: see [the bug](../bugs/simulation-blames-a-step-that-a-slow-
 
 ## An output's epoch
 
-This awaits a second reader too.
+A reader who did not write it has checked this change: the old rule was wrong, and the new one excuses only an epoch that never ran.
 
 `_judge_change` in `tests/simulation/commits.py` required every output to be of the job's newest epoch. But a retry's launch is often what finds the inputs destroyed, so that rule demanded [the loss of the failed attempt's files](../bugs/granted-retry-drops-last-files.md). It now allows an older epoch only if the job has failed with `DataDestroyed` or `TieLost`, and no later epoch was ever recorded as started. That is weaker for this one case. Completed and cancelled jobs, other failures and checkpoints are judged as before.

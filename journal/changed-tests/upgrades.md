@@ -7,4 +7,4 @@ A model that did not write these changes found that the upgrade no longer covers
 
 The former test with two sites was then run once from 1d6c495b, and twice more with the running job tied to each site. All three passed.
 
-`test_it_is_also_needed_until_the_jobs_that_follow_those_have_ended` in `tests/coordinator/test_store_check.py` used followers that take no files, for which `apply` need not refuse. It makes the same checks with `--input-from` and with a script's dependency. This awaits a second reader.
+`test_it_is_also_needed_until_the_jobs_that_follow_those_have_ended` in `tests/coordinator/test_store_check.py` used followers that take no files, for which `apply` need not refuse. It makes the same checks with `--input-from` and with a script's dependency. A reader who did not write it found it as strict for followers that take files.
