@@ -218,6 +218,22 @@ def test_a_static_launcher_starts_the_brought_program_and_script_beside_it(run, 
     assert run("--bring", top / "tools", "--", "sh", "-c", line) == f"model 7 3001 3000 b\n{top}/tools/script one\n"
 
 
+def test_a_static_launchers_program_gets_its_library_from_the_end_of_a_long_path(run, top):
+    sources = {
+        "-shared -o new/libgrid.so": "int levels() { return 7; }",
+        "-shared -o libgrid.so": "int levels() { return 1; }",
+        "-o model -L. -lgrid -Wl,--enable-new-dtags,-rpath,$ORIGIN": 'int main() { printf("%d\\n", levels()); }',
+        "-static -o launch": f'int main(int count, char **words) {{ execv("{top}/tools/model", words); }}',
+    }
+    (top / "tools/new").mkdir(parents=True)
+    for options, code in sources.items():
+        command = ["cc", "-w", "-include", "stdio.h", "-include", "unistd.h", "-xc", "-", *options.split()]
+        subprocess.run(command, input=code, text=True, cwd=top / "tools", check=True)
+    path = "".join(f"/opt/software/some/long/package-{index}/lib:" for index in range(150))
+    line = f"LD_LIBRARY_PATH={path}{top}/tools/new:$LD_LIBRARY_PATH {top}/tools/launch; true"
+    assert run("--bring", top / "tools", "--", "sh", "-c", line) == "7\n"
+
+
 def test_a_dynamically_linked_go_program_bears_a_signal_and_knows_its_own_path(run, top):
     write(top, {"tool.go": STARTS_A_COMMAND})
     subprocess.run(["go", "build", "-o", "in/tool", "tool.go"], cwd=top, check=True)

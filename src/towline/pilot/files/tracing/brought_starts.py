@@ -12,6 +12,7 @@ from towline.pilot.files.tracing.raw_paths import resolve, text_at
 from towline.pilot.process import procfs
 
 _POINTER = struct.Struct("Q")
+_WORD_BYTES = 128 << 10  # Linux's limit for one argument or variable
 
 
 class BroughtStart:
@@ -20,10 +21,10 @@ class BroughtStart:
     def __init__(self, thread: int, arguments: Sequence[int]) -> None:
         self._thread, self._given = thread, text_at(thread, arguments[0])
         self._argv = _pointers_at(thread, arguments[1])
-        self._env = {each: text_at(thread, each) for each in _pointers_at(thread, arguments[2])}
+        self._env = {each: text_at(thread, each, _WORD_BYTES) for each in _pointers_at(thread, arguments[2])}
 
     def question(self, real: bytes) -> list[bytes]:
-        argv0 = text_at(self._thread, self._argv[0]) if self._argv else self._given
+        argv0 = text_at(self._thread, self._argv[0], _WORD_BYTES) if self._argv else self._given
         cwd = os.readlink(b"/proc/%d/cwd" % self._thread)
         settings = map(self._variable, (b"LD_LIBRARY_PATH=", b"LD_PRELOAD="))
         return [os.path.realpath(real), real, self._given, argv0, cwd, *settings]

@@ -205,10 +205,10 @@ def path_given(thread: int, where: PathArguments, arguments: Sequence[int]) -> b
     return os.path.join(b"/proc/self", start, text_at(thread, arguments[where[1]]))
 
 
-def text_at(thread: int, address: int) -> bytes:
+def text_at(thread: int, address: int, most_bytes: int = _PATH_BYTES) -> bytes:
     fd = os.open(f"/proc/{thread}/mem", os.O_RDONLY)
     try:
-        return os.pread(fd, _PATH_BYTES, address % 2**63).partition(b"\0")[0]
+        return os.pread(fd, most_bytes, address % 2**63).partition(b"\0")[0]
     finally:
         os.close(fd)
 
