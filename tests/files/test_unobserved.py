@@ -400,6 +400,22 @@ async def test_a_go_program_gets_the_jobs_signals_and_not_the_queues(job, tmp_pa
     assert await a.shell("trap 'echo caught' TERM; busybox kill $$; :") == "caught\n"
 
 
+@pytest.mark.skipif(not shutil.which("go"), reason="needs Go")
+async def test_a_dynamically_linked_go_program_gets_the_jobs_signals_and_its_own_and_not_the_queues(job, tmp_path):
+    env = {"PATH": os.environ["PATH"], "HOME": str(tmp_path), "CGO_ENABLED": "1"}
+    subprocess.run(["go", "build", "-o", tmp_path, Path(__file__).parent / "programs/linked.go"], env=env, check=True)
+    (a,) = await job.start(1)
+    start = "(globals().update(tool=subprocess.Popen([path], stdout=-1)), int(tool.stdout.readline()))[1]"
+    for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
+        await a(start, path=str(tmp_path / "linked"))
+        assert await a("(tool.send_signal(number), tool.wait(60))[1]", number=int(number)) == -number
+    assert await a("subprocess.call([path, 'by itself'], timeout=60)", path=str(tmp_path / "linked")) == 0
+    pid = await a(start, path=str(tmp_path / "linked"))
+    for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT):
+        os.kill(pid, number)
+    assert await a("(open('go', 'w').close(), tool.wait(60))[1]") == 0
+
+
 async def test_a_static_parent_sees_the_signal_that_it_sent(job):
     (a,) = await job.start(1)
     script = "/bin/sh -c 'echo >up; exec /bin/sleep 60' & until [ -e up ]; do :; done; kill $!; wait $!; echo $?"

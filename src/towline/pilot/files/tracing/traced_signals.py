@@ -9,13 +9,13 @@ import ctypes
 import os
 import signal
 import struct
-from collections.abc import Container
+from collections.abc import Callable, Container
 
 from towline.pilot.process import layout, procfs
 
 _OF_THE_QUEUE = [number for number in layout.SHIELDED if number != layout.PARK_SIGNAL]
 _CODE_AT, _STATUS_AT = 8, 24  # in a siginfo_t
-_SS_DISABLE = 2
+_SS_DISABLE, _SET_BYTES = 2, 8
 _SENT_BY_A_PROCESS = (0, -1)  # SI_USER and SI_QUEUE
 
 
@@ -66,6 +66,21 @@ def to_deliver(thread: int, info: SignalInfo, family: Container[int]) -> int:
             return number  # a Go program that is linked dynamically sets its handlers through the library
     info.number, info.errno = real, layout.SENDER_IS_FIXED
     return real
+
+
+def add_stand_ins(thread: int, address: int) -> Callable[[object], None]:
+    """Changes a set of signals for the length of a call. Returns what puts it back."""
+    given = b""
+
+    def put_back(_: object) -> None:
+        with contextlib.suppress(OSError), open(f"/proc/{thread}/mem", "wb", buffering=0) as memory:
+            os.pwrite(memory.fileno(), given, address % 2**63)
+
+    with contextlib.suppress(OSError), open(f"/proc/{thread}/mem", "r+b", buffering=0) as memory:
+        bits = int.from_bytes(given := os.pread(memory.fileno(), _SET_BYTES, address % 2**63), "little")
+        bits |= sum(layout.signal_bit(stand_in(each)) for each in layout.SHIELDED if bits & layout.signal_bit(each))
+        os.pwrite(memory.fileno(), bits.to_bytes(len(given), "little"), address % 2**63)
+    return put_back
 
 
 def report_no_stack(thread: int, address: int) -> None:

@@ -51,7 +51,7 @@ _OPTIONS = _MARK_CALLS | 0x1E  # follow fork, vfork and clone; stop after exec
 _AT_CALL, _AFTER_EXEC, _GROUP_STOP = signal.SIGTRAP | 0x80, 4, 128
 _OWN_TRACEES = 0x40000000 | 0x20000000  # __WALL and __WNOTHREAD
 _MMAP, _GETPID, _SIGALTSTACK, _SYSCALL_BYTES = 9, 39, 131, 2
-_SIGACTION, _KILL, _FCNTL, _PIDFD_SEND_SIGNAL = 13, 62, 72, 424
+_SIGACTION, _SIGPROCMASK, _KILL, _FCNTL, _PIDFD_SEND_SIGNAL = 13, 14, 62, 72, 424
 _SIGNAL_AT = {_KILL: 1, 200: 1, 234: 2}  # by call: also tkill and tgkill
 _STARTS = (56, 57, 58, EXECVE, 435)  # clone, fork, vfork and clone3
 _PATHS_BYTES = 2 * mmap.PAGESIZE  # a call takes at most two
@@ -305,7 +305,13 @@ class _Family:
         elif is_an_action(registers.number, arguments) and is_disarmed(thread):
             self._fail_call(thread, registers, errno.ECANCELED)
         elif registers.number in (*ID_ARGUMENTS, _PIDFD_SEND_SIGNAL):
-            self._after_call[thread] = _aim(thread, registers, self._members)
+            has_shim = registers.number in _SIGNAL_AT and _bypasses_shim(thread, registers)
+            self._after_call[thread] = _aim(thread, registers, self._members, has_shim=has_shim)
+        elif registers.number == _SIGACTION:
+            self._keep_shims_handler(thread, registers)
+        elif registers.number == _SIGPROCMASK:
+            if registers.rdi == signal.SIG_UNBLOCK and registers.rsi and _bypasses_shim(thread, registers):
+                self._after_call[thread] = traced_signals.add_stand_ins(thread, registers.rsi)
         elif registers.number in PATH_CALLS:
             self._before_call(thread, registers)
         elif registers.number == _SIGALTSTACK:
@@ -336,6 +342,12 @@ class _Family:
             return self._map_page(thread, registers, before)
         _set_arguments(registers, (self._to_unignore[thread].pop(), self._pages[thread], 0, 8, 0, 0))
         registers.number, self._after_call[thread] = _SIGACTION, lambda after: _repeat_call(after, before)
+
+    def _keep_shims_handler(self, thread: int, registers: _Registers) -> None:
+        """A dynamically linked Go program would take the stand-ins for signals of their own, and drop them."""
+        wanted = registers.rsi
+        if registers.rdi >= layout.FIRST_STAND_IN and wanted and _bypasses_shim(thread, registers):
+            registers.rsi, self._after_call[thread] = 0, lambda after: setattr(after, "rsi", wanted)
 
     def _hide_parking_stack(self, thread: int, registers: _Registers) -> None:
         """A dynamically linked Go program would adopt it for its handlers, which the shim moves off it."""
@@ -510,6 +522,13 @@ def _arguments_in(registers: _Registers) -> list[int]:
 def _is_shims(arguments: Sequence[int]) -> bool:
     """A dynamically linked Go program has the shim too, which must see the node's paths."""
     return arguments[5] % 2**64 == MARK
+
+
+def _bypasses_shim(thread: int, registers: _Registers) -> bool:
+    """Whether the process has the shim, and its own code makes this call."""
+    with contextlib.suppress(OSError):  # it has been killed
+        return procfs.loads_shim(thread) and part_at(thread, registers.rip) is None
+    return False
 
 
 def _set_arguments(registers: _Registers, values: Sequence[int]) -> None:
