@@ -92,9 +92,9 @@ These tables give each row's outcome. A link leads to the bug's own file. An ope
 | B38 | A thread that wakes on a timer hides a deadlock. | Fixed: [heartbeat-thread-hides-a-deadlock](bugs/heartbeat-thread-hides-a-deadlock.md). |
 | B39 | A wait with a time limit passes for stuck. | Fixed: [timed-wait-passes-for-stuck](bugs/timed-wait-passes-for-stuck.md). |
 | B40 | Under PBS, one broken node can keep a job off an idle cluster. | Not tried: it needs a real PBS. |
-| B41 | A mount that dies between its test and its listing holds `submit` up. | Not tried. |
+| B41 | A mount that dies between its test and its listing holds `submit` up. | Open, with a test: [mount-that-dies-holds-submit-up](bugs/mount-that-dies-holds-submit-up.md). |
 | B42 | If the node of a site's daemons stays off, its store needs a person to start again. | A [stated limit](../docs/strict-centres.md), since two servers must never share a `path`. |
-| B43 | An index of version 1 cannot be migrated on a full disk. | Not tried. |
+| B43 | An index of version 1 cannot be migrated on a full disk. | Open, with a test: [first-releases-index-needs-room](bugs/first-releases-index-needs-room.md). |
 | B44 | A rank's own SIGKILL passes for a node's fault. | Fixed: [ranks-own-sigkill-runs-job-three-times](bugs/ranks-own-sigkill-runs-job-three-times.md). |
 | B45 | A watchdog `(sleep 1h; kill $$) &`, or `ssh-agent`, fails a finished job after `--linger`. | No bug, and a [stated limit](../docs/jobs.md#background-processes). In a rank both fail the job and keep its files, where MPICH's `mpiexec` waits for them too. A batch script with the watchdog completes, unless `--linger` is given. |
 | B46 | A purge that goes by modification times takes a running job's old inputs from its node. | Fixed: [purge-by-age-takes-running-jobs-input](bugs/purge-by-age-takes-running-jobs-input.md). |
@@ -109,7 +109,7 @@ These tables give each row's outcome. A link leads to the bug's own file. An ope
 | B55 | Two members that fail by themselves set a sound node aside. Strikes are lost at a change of leader. | The first did not show, in one sweep of 24 members. The second was not tried. |
 | B56 | A job's last line keeps U+202E and the rest of an escape, and is missing after 9 MB of blank lines. | The first two are [fixed](bugs/quiet-member-is-listed-as-silent.md) for the command line, and the web page was not tried. The blank lines are not fixed, and have no test. |
 | B57 | A script that sends no message runs on without a lease. | No harm showed: a cut-off script made no write, file, folder or link after its lease. |
-| B58 | A site that its budget has closed does not open for a spanning job that it could afford. | Not tried. |
+| B58 | A site that its budget has closed does not open for a spanning job that it could afford. | Open, with a test: [closed-budget-strands-spanning-job](bugs/closed-budget-strands-spanning-job.md). |
 | B59 | `logs` misses a rewritten output file whose first 4 KiB are unchanged. | Fixed: [logs-keeps-old-end-of-rewritten-output](bugs/logs-keeps-old-end-of-rewritten-output.md). |
 
 ## C. Suspicions, and failures that had never been run down
@@ -164,3 +164,69 @@ See [excuses-in-fault-tests](excuses-in-fault-tests.md).
 | E1 | In a campaign of faults, a rank's `popen` gave nothing. | The campaign had probably killed that child, since a directed kill gave the same words. Not tried again. |
 | E2 | In a campaign of deliveries, no process had been restored. | No fault had struck a pilot, and the test now adds one. Not tried again. |
 | E3 | Equal chunks that arrived together each reserved room. The fix left out packs that nodes write themselves. | It shows, and costs only a cut. Four nodes with the same 169 MB filled a quota of 400 MB, since a pack keeps its duplicates. That cut failed, and the next counted 4 s later. A cut before a pilot's end was not tried. It has no test: in five later runs on four real proxies, with 15 MB under 55 MB and 169 MB under 400 MB, the first cut was stored. |
+
+## What the fixes left over
+
+A model searched the journal's new text for words such as "left", "still" and "not covered", so a remainder in other words may be missing.
+Those that already had a file of their own are not repeated. The [other leads](leads-after-the-fixes.md) have not been tried.
+
+| What goes wrong | Noted in | Outcome |
+|---|---|---|
+| A write just before a delivery's rename is lost. | [delivery-records-and-seals](delivery-records-and-seals.md) | Fixed: [edit-just-before-delivery-is-lost](bugs/edit-just-before-delivery-is-lost.md). |
+| So is a later one through an open descriptor. | [delivery-records-and-seals](delivery-records-and-seals.md) | Open, with a test: [write-to-replaced-delivered-file-is-lost](bugs/write-to-replaced-delivered-file-is-lost.md). |
+| A file that is made private keeps an open ledger. | [ledger-stops-a-copy-of-its-destination](bugs/ledger-stops-a-copy-of-its-destination.md) | Open, with a test: [delivered-file-made-private-stays-readable](bugs/delivered-file-made-private-stays-readable.md). |
+| A job's link has `pairs.sock` made elsewhere. | [proxy-follows-fenced-jobs-link](bugs/proxy-follows-fenced-jobs-link.md) | Fixed: [proxy-makes-socket-behind-jobs-link](bugs/proxy-makes-socket-behind-jobs-link.md). |
+| Its link leads an empty datagram, or a call, to another socket. | [proxy-follows-fenced-jobs-link](bugs/proxy-follows-fenced-jobs-link.md) | Not tried. That jobs can disturb each other is a [stated limit](../docs/security.md#privacy-between-users). |
+| A user keeps another's job from updating a delivered file. | [user-replaces-anothers-delivered-file](bugs/user-replaces-anothers-delivered-file.md) | The same stated limit. |
+| `SLURM_OPEN_MODE` stays behind. | [append-mode-does-not-reach-srun](bugs/append-mode-does-not-reach-srun.md) | Fixed: [shells-open-mode-does-not-reach-srun](bugs/shells-open-mode-does-not-reach-srun.md). |
+| `apply` misses a branch whose parent has been removed. | [apply-removes-site-with-delivered-files](bugs/apply-removes-site-with-delivered-files.md) | Open, with a test: [apply-misses-branch-of-removed-job](bugs/apply-misses-branch-of-removed-job.md). |
+| A follower builds the path of a folder of `--writes`. | [follower-lacks-writes-named-by-variable](bugs/follower-lacks-writes-named-by-variable.md) | Open, with a test: [follower-misses-writes-by-built-path](bugs/follower-misses-writes-by-built-path.md). |
+| Members' `singleton` jobs miss each other's changes there. | [singleton-lets-members-jobs-overlap](bugs/singleton-lets-members-jobs-overlap.md) | Open, with a test: [members-singletons-miss-each-others-writes](bugs/members-singletons-miss-each-others-writes.md). |
+| A removal is dated by its job's end. | [merging-followed-jobs](merging-followed-jobs.md) | Open, with a test: [follower-lacks-file-that-you-wrote-after-its-removal](bugs/follower-lacks-file-that-you-wrote-after-its-removal.md). |
+| A write to an open input is missed after a `chmod`. | [rewind-of-replaced-file-fails-sound-job](bugs/rewind-of-replaced-file-fails-sound-job.md) | Open, with a test: [chmod-hides-write-to-open-input](bugs/chmod-hides-write-to-open-input.md). |
+| A comparison of an array's ids is not seen. | [ids-and-ends-of-chains](ids-and-ends-of-chains.md) | Open, with a test: [submitted-array-picks-no-member](bugs/submitted-array-picks-no-member.md). |
+| Under `set -v` a here-document counts as success. | [trace-of-trap-passes-success-check](bugs/trace-of-trap-passes-success-check.md) | Open, with a test: [printed-here-document-passes-success-check](bugs/printed-here-document-passes-success-check.md). |
+| A disk's late error is missed at `exec`. | [quota-at-close-fails-sound-job](bugs/quota-at-close-fails-sound-job.md) | Open, with a test: [refused-write-is-missed-at-exec](bugs/refused-write-is-missed-at-exec.md). |
+| A loopback port is each node's own. | [abstract-socket-lock-has-two-winners](bugs/abstract-socket-lock-has-two-winners.md) | Open, with a test: [loopback-port-has-two-winners](bugs/loopback-port-has-two-winners.md). |
+| A static program gets a link's size on the disk. | [absolute-link-has-wrong-size](bugs/absolute-link-has-wrong-size.md) | Open, with a test: [static-tool-sees-wrong-link-size](bugs/static-tool-sees-wrong-link-size.md). |
+| The times of a folder outside are not judged. | [chmod-outside-is-lost-at-a-move](bugs/chmod-outside-is-lost-at-a-move.md) | Open, with a test: [times-of-outside-folder-change-unjudged](bugs/times-of-outside-folder-change-unjudged.md). |
+| A folder's default ACL is not applied. | [delivered-file-gets-wrong-group](bugs/delivered-file-gets-wrong-group.md) | Open, with a test: [delivered-file-lacks-folders-acl](bugs/delivered-file-lacks-folders-acl.md). |
+| A delivered link to a folder leaves a copy. | [delivered-link-gets-needless-copy](bugs/delivered-link-gets-needless-copy.md) | Open, with a test: [delivered-link-to-folder-leaves-a-copy](bugs/delivered-link-to-folder-leaves-a-copy.md). |
+| A `touch` fails a job that has replaced the file. | a lead | Open, with a test: [your-touch-fails-job-that-replaced-the-file](bugs/your-touch-fails-job-that-replaced-the-file.md). |
+| `mpiexec` dies of SIGALRM. | a lead | Open, with a test: [mpiexec-dies-of-sigalrm](bugs/mpiexec-dies-of-sigalrm.md). |
+| A program must exist before its template is filled. | [filled-script-loses-its-mode](bugs/filled-script-loses-its-mode.md) | Open, with a test: [template-cannot-make-the-program](bugs/template-cannot-make-the-program.md). |
+| A submission does not know `--library-path`. | [loaders-own-library-path-fails](bugs/loaders-own-library-path-fails.md) | Open, with a test: [loaders-library-path-is-not-searched](bugs/loaders-library-path-is-not-searched.md). |
+| An unused step's `-c` adds cores. | [unused-step-inflates-exclusive-job](bugs/unused-step-inflates-exclusive-job.md) | Open, with a test: [unused-step-asks-for-more-cores](bugs/unused-step-asks-for-more-cores.md). |
+| `qsub -v 'A=1\,2'` is refused. | a lead | Fixed: [qsub-refuses-escaped-comma](bugs/qsub-refuses-escaped-comma.md). |
+| A static program ends a branch's check. | [cat-of-branch-file-ends-its-check](bugs/cat-of-branch-file-ends-its-check.md) | Did not show: a member that ran one and removed its changed file failed, as it should. |
+| Ranks' logs beyond the limit of open files are opened by name. | [renamed-rank-log-loses-its-end](bugs/renamed-rank-log-loses-its-end.md) | Did not show with 10 ranks under `ulimit -n 12`. Not tried with hundreds. |
+| A renamed loader reads zeros. | [ldd-reads-zeros](bugs/ldd-reads-zeros.md) | Did not show on one machine, with 20 MB of inputs. Not tried at a site. |
+| `mpiexec --version` is refused, `busybox md5sum` prints `/dev/fd`, an ignored SIGSYS is lost through `system`, a link to `/` gives late inputs, and brought links get other texts. | leads | None showed on one machine. Not tried at a site. |
+| Side jobs that overlap do not see each other. | [side-jobs-lose-rows](bugs/side-jobs-lose-rows.md) | Shows. `run` names the file and exits 1, and keeps both versions, as for any [stale version](../docs/workflows.md#stale-versions). |
+| Appenders that look first and begin alike fail. | [equal-first-lines-fail-appenders](bugs/equal-first-lines-fail-appenders.md) | Shows, and is a [stated limit](../docs/workflows.md#stale-versions). |
+| Fetching a rerun chain in order is refused. | [resumed-leg-repeats-side-jobs-rows](bugs/resumed-leg-repeats-side-jobs-rows.md) | Shows. Nothing is changed, the remedy is named, and the last leg's fetch leaves the right table. |
+| A retry resumes from after the failed step. | a lead | Shows, and the job fails again. A retry is [promised](../docs/promises.md) to resume from the newest checkpoint. |
+| Java's `hsperfdata` fails the job, and a loader cannot be the job's command. | a lead, and [loaders-own-library-path-fails](bugs/loaders-own-library-path-fails.md) | Both show, with the cause and a remedy. |
+| `sacct` leaves a step's times and nodes blank. | a lead | Shows. The [manual](../docs/batch-scripts.md) promises no figures of use. |
+| `1.500` is read as one and a half. | [digits-grouped-by-dots-pass](bugs/digits-grouped-by-dots-pass.md) | A [stated limit](../docs/jobs.md). |
+| A job that keeps a helper suspended does not run. | [suspended-forked-helper-restarts-the-job](bugs/suspended-forked-helper-restarts-the-job.md) | A [stated limit](../docs/unchanged.md). Not tried again. |
+| Nothing is delivered to a mounted subfolder. | [mounted-subfolder-stops-delivery](bugs/mounted-subfolder-stops-delivery.md) | A [stated limit](../docs/delivery.md). |
+| A branch's templates are not recorded. | [put-replaces-filled-template-with-raw-one](bugs/put-replaces-filled-template-with-raw-one.md) | By reading, `client/branching.py` now records them. Jobs of earlier releases were not tried. |
+| A leg that submits through a helper is not seen. | [removed-side-job-loses-its-rows](bugs/removed-side-job-loses-its-rows.md) | Fixed: [side-job-is-removed-before-helper-submits](bugs/side-job-is-removed-before-helper-submits.md). |
+| A job that was never polled passes for another after a restore. | [new-job-reads-as-completed-after-restore](bugs/new-job-reads-as-completed-after-restore.md) | Fixed: [stand-in-takes-new-job-for-one-before-restore](bugs/stand-in-takes-new-job-for-one-before-restore.md). With no coordinator at the submission: not tried. |
+| What earlier releases did not record is guessed. | [follower-gets-removed-file-after-upgrade](bugs/follower-gets-removed-file-after-upgrade.md), [old-chain-ignores-success-line-after-upgrade](bugs/old-chain-ignores-success-line-after-upgrade.md), [delivered-file-blocks-follower-after-upgrade](bugs/delivered-file-blocks-follower-after-upgrade.md), [whose-changes-a-directory-has](whose-changes-a-directory-has.md) | Not tried. |
+| After a restore, a lost job's id passes for an earlier leg's. | [whose-changes-a-directory-has](whose-changes-a-directory-has.md) | Not tried. |
+| Old records are believed if the first agent has lost its disk too. | [vouched-records](vouched-records.md) | Not tried. |
+| A crash while a coordinator moves needs all three replicas. | [moving-one-of-three-coordinators-stops-all](bugs/moving-one-of-three-coordinators-stops-all.md) | Not tried. |
+| Two outputs leave no room for each other's copies. | [room-for-outputs-and-repairs](room-for-outputs-and-repairs.md) | Not tried. |
+| A job that needs a delivered file waits for a site that is gone for good. | [apply-removes-site-with-delivered-files](bugs/apply-removes-site-with-delivered-files.md) | Not tried. |
+| A mapped page that cannot be read is blamed on the program. | [failed-read-on-node-passes-for-end-of-file](bugs/failed-read-on-node-passes-for-end-of-file.md) | Not tried. |
+| A removal that a long chain has forgotten leaves a delivery waiting. | [remade-file-waits-to-be-delivered](bugs/remade-file-waits-to-be-delivered.md) | Not tried. |
+| `checkpoint` reports a loss if the pilot dies with no notice. | [checkpoint-reports-loss-after-nodes-saved-it](bugs/checkpoint-reports-loss-after-nodes-saved-it.md) | Not tried. |
+| Fortran appenders fail under another compiler. | [fortran-appenders-fail-as-rivals](bugs/fortran-appenders-fail-as-rivals.md) | Not tried. |
+| A long array after another script's fails late. | [long-array-after-array-fails](bugs/long-array-after-array-fails.md) | Not tried. |
+| `run` stops when one member is removed. | [run-says-removed-results-are-kept](bugs/run-says-removed-results-are-kept.md) | Not tried. |
+| A new `--python` has no effect while the old one works. | [site-stays-broken-after-its-python-is-replaced](bugs/site-stays-broken-after-its-python-is-replaced.md) | Not tried. |
+| A piece stays at a destination if somebody reads during the last round. | [finished-reader-leaves-a-piece-at-the-destination](bugs/finished-reader-leaves-a-piece-at-the-destination.md) | Not tried. |
+| A launcher exits 1 if its proxy hangs up. | [launcher-loses-its-answer](bugs/launcher-loses-its-answer.md) | Not tried: no way to bring it about is known. |
+| A quiet member reads as silent after 9 MB of blank lines. | [quiet-member-is-listed-as-silent](bugs/quiet-member-is-listed-as-silent.md) | Not tried. |

@@ -1,13 +1,11 @@
 # Leads that have no case
 
-Models that tested or fixed the system noted these, mostly by reading. None has been run down, unless it says so.
+Models that tested or fixed the system noted these, mostly by reading. None has been run down, unless it says so. Those that have been tried are in [another table](known-rows.md#what-the-fixes-left-over).
 
 ## Chains
 
-- Members' `singleton` jobs do not see each other's changes below `--writes`, so a count that is kept there may lose updates.
-- A removal is dated by its job's end, and a `singleton` that a job submits misses an earlier namesake that is no side job.
+- A `singleton` that a job submits misses an earlier namesake that is no side job.
 - A later side job that rewrites a table may drop an earlier one's rows. It did not show for one side job of each leg.
-- If the user touches a file that a leg has replaced but not brought back, that leg fails.
 - Hosts whose clocks differ can hide a late input.
 - Seen once: a member stayed paused on a sibling's file after its destination was deleted, and `sacct` showed a completed job as `PENDING` beside other commands.
 - Seen once: after an upgrade, the last leg lacked the row of a side job that had ended before it.
@@ -15,8 +13,6 @@ Models that tested or fixed the system noted these, mostly by reading. None has 
 ## Scripts
 
 - A cut while a watchdog's shell handles its last lines may let it see its input end.
-- `sacct` leaves a step's times and nodes blank.
-- An ignored SIGSYS is lost through `system` or `posix_spawn`.
 - Naps between polls now count as waiting, which may make a sound node look slow.
 
 ## Stores and operations
@@ -29,20 +25,14 @@ Models that tested or fixed the system noted these, mostly by reading. None has 
 
 ## Reruns, clients and sites
 
-- Fetching a rerun chain in order is refused with "has changed since". That shows for all legs but the last, whose fetch leaves the right table.
 - A branch with `--deliver` stays paused once its parent's files are archived. By reading, it has to copy them to its own directory and no store has them, so its reason names the file.
   Putting that back, or `cancel`, ends the wait. Completing without it would leave a gap in silence.
 - A job that waits for a dataset reads `running`, with no reason.
-- `busybox md5sum` prints `/dev/fd/...` paths, and `sites` once showed 4 of 2 slots busy after a takeover.
-- `qsub -v 'A=1\,2'` is refused.
+- `sites` once showed 4 of 2 slots busy after a takeover.
 - The case `arrays-from-jobs-stall-all-jobs`, which goes by the clock, has failed on a busy machine, and needs a run on a quiet one.
 - A `put` of a stop file may overtake signals that were sent earlier, and a `release` during a drain may lose the work done while the cut is copied.
-- A script's retry may resume from after its failed step.
 - `add-site` for a new site is refused while the first coordinator's site is dead. Taking out only a delivering site's stores, or both sites of a dataset in turn, may hang readers.
 
 ## Programs
 
-- zsh's temporary files, GNU parallel and Java's `hsperfdata` each fail the job, with a remedy named.
-- `mpiexec --version` is refused, and `mpiexec` dies of SIGALRM where Hydra forwards it.
-- `run` follows an input's link to `/`, and reports entries of `/proc` as late inputs.
-- Links in a brought folder get another `readlink` text, and `missing/..` resolves there.
+- zsh's temporary files and GNU parallel each fail the job, with a remedy named.

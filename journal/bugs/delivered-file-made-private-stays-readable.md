@@ -16,4 +16,10 @@ Avoid: Make `.towline-delivery` private too, or the whole destination.
 Made by: the fix for `ledger-stops-a-copy-of-its-destination`
 Found by: a model that tried what the journal called left over
 
-It was shown at unit level only. It shows only content that those users could read before. No fix was tried. Serving only files that all may read would stop a job from reading its own private ones.
+It was shown at unit level only. It shows only content that those users could read before.
+
+**A failed try.** With every ledger at mode 600 the test passes, but no user under another account can then copy or archive a destination as a whole. That is
+plain use, so it was taken out again.
+
+By reading, serving only files that all may read would stop a job from reading its own private ones. A ledger whose digests let nobody read would mend it, and needs
+a new format.

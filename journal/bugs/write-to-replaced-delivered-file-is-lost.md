@@ -16,4 +16,10 @@ Avoid: Edit a delivered file only once its job has ended.
 Made by: no fix
 Found by: a model that tried what the journal called left over
 
-It was shown at unit level only. [A write up to the rename](edit-just-before-delivery-is-lost.md) is put back. No fix is known for a later one, and none was built: the server cannot see descriptors on other hosts, writing in place would show half a file, and keeping every old version would double the room.
+It was shown at unit level only. [A write up to the rename](edit-just-before-delivery-is-lost.md) is put back. A later one is lost as with any program that replaces a file by a rename.
+
+**A failed try.** Just before the rename the server asked for a read lease (`F_SETLEASE`), which fails while anyone has the file open for writing, and took
+the file to be in the way. The test then passed on a local disk. But a program that had only opened the file for reading and writing, as gfortran does with
+every input, held the delivery up. And a lease knows only of its own host, while a destination is mostly on a shared file system. It was taken out again.
+
+No full fix is known. Writing in place would show half a file, and keeping every old version under a name would double the room.
