@@ -176,8 +176,8 @@ Those that already had a file of their own are not repeated. The [other leads](l
 | So is a later one through an open descriptor. | [delivery-records-and-seals](delivery-records-and-seals.md) | Open, with a test: [write-to-replaced-delivered-file-is-lost](bugs/write-to-replaced-delivered-file-is-lost.md). |
 | A file that is made private keeps an open ledger. | [ledger-stops-a-copy-of-its-destination](bugs/ledger-stops-a-copy-of-its-destination.md) | Open, with a test: [delivered-file-made-private-stays-readable](bugs/delivered-file-made-private-stays-readable.md). |
 | A job's link has `pairs.sock` made elsewhere. | [proxy-follows-fenced-jobs-link](bugs/proxy-follows-fenced-jobs-link.md) | Fixed: [proxy-makes-socket-behind-jobs-link](bugs/proxy-makes-socket-behind-jobs-link.md). |
-| Its link leads an empty datagram, or a call, to another socket. | [proxy-follows-fenced-jobs-link](bugs/proxy-follows-fenced-jobs-link.md) | Not tried. That jobs can disturb each other is a [stated limit](../docs/security.md#privacy-between-users). |
-| A user keeps another's job from updating a delivered file. | [user-replaces-anothers-delivered-file](bugs/user-replaces-anothers-delivered-file.md) | The same stated limit. |
+| Its link leads an empty datagram, or a call, to another socket. | [proxy-follows-fenced-jobs-link](bugs/proxy-follows-fenced-jobs-link.md) | Not tried. It would read and change nothing, but the [manual](../docs/security.md#privacy-between-users) says that no link is followed into a hidden place. |
+| A user keeps another's job from updating a delivered file. | [user-replaces-anothers-delivered-file](bugs/user-replaces-anothers-delivered-file.md) | Not tried. The job waits until the file is moved, and nothing is lost. |
 | `SLURM_OPEN_MODE` stays behind. | [append-mode-does-not-reach-srun](bugs/append-mode-does-not-reach-srun.md) | Fixed: [shells-open-mode-does-not-reach-srun](bugs/shells-open-mode-does-not-reach-srun.md). |
 | `apply` misses a branch whose parent has been removed. | [apply-removes-site-with-delivered-files](bugs/apply-removes-site-with-delivered-files.md) | Open, with a test: [apply-misses-branch-of-removed-job](bugs/apply-misses-branch-of-removed-job.md). |
 | A follower builds the path of a folder of `--writes`. | [follower-lacks-writes-named-by-variable](bugs/follower-lacks-writes-named-by-variable.md) | Open, with a test: [follower-misses-writes-by-built-path](bugs/follower-misses-writes-by-built-path.md). |
