@@ -20,3 +20,5 @@ If the patience does run out, the session adds the doubt for every request that 
 The wait that follows a confirmed `put`, `cancel`, `hold` or `checkpoint` gave up in the same way if the outage met its first request. It now waits that out too.
 
 **Cost.** The doubt is also stated for a request that never reached a coordinator. Withdrawing the submission was rejected, since that needs the coordinator which does not answer.
+
+**A fault of the first form.** A reader of the fix saw that a lone coordinator which waits for its mirrors holds each request for an eighth of `lease_s` before it refuses. With a lease of over 40 s, every command would then have waited for ever and given no cause. A hold must now also be twice as long as that wait.

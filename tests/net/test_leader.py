@@ -70,7 +70,7 @@ class _Replica:
 
     def __init__(self, monkeypatch, holds_s):
         self.now_s, self._holds_s = 0.0, iter(holds_s)
-        self.deployment = Mock(coordinators=[Mock()])
+        self.deployment = Mock(coordinators=[Mock()], timing=Mock(mirror_wait_s=2.5))
         loop = SimpleNamespace(time=lambda: self.now_s)
         monkeypatch.setattr(leader, "asyncio", SimpleNamespace(get_running_loop=lambda: loop, sleep=self._sleep))
         monkeypatch.setattr(leader, "Channel", lambda *_, **__: Mock(call=self._call))
@@ -105,6 +105,12 @@ async def test_the_time_for_which_a_leader_holds_a_request_is_no_outage(monkeypa
     connection = leader.LeaderConnection(_Replica(monkeypatch, holds_s), patience_s=30)
     with contextlib.nullcontext() if is_answered else pytest.raises(ConnectionError, match="no coordinator answers"):
         assert await connection.call(api.GetSites()) == ["1"]
+
+
+async def test_a_coordinator_that_waits_long_for_its_mirrors_before_each_refusal_is_given_up(monkeypatch):
+    (replica := _Replica(monkeypatch, 20 * [15])).deployment.timing.mirror_wait_s = 15
+    with pytest.raises(ConnectionError, match="no coordinator answers"):
+        await leader.LeaderConnection(replica, patience_s=30).call(api.GetSites())
 
 
 @pytest.mark.parametrize(

@@ -42,6 +42,7 @@ async def find_leader(
     kept: dict[Endpoint, Channel] = {}  # to replicas that do not lead yet. A handshake for each try would swamp them
     loop = asyncio.get_running_loop()
     hopeful_s = loop.time()
+    refuses_within_s = network.deployment.timing.mirror_wait_s  # a lone coordinator that waits for its mirrors
 
     async def ask(endpoint: Endpoint) -> tuple[Channel, Any]:
         nonlocal hopeful_s
@@ -60,7 +61,7 @@ async def find_leader(
             raise
         finally:
             asking.remove(endpoint)
-            if (held_s := loop.time() - asked_s) > _HELD_S:
+            if (held_s := loop.time() - asked_s) > max(_HELD_S, 2 * refuses_within_s):
                 hopeful_s = min(hopeful_s + held_s, loop.time())
 
     async def insist(endpoint: Endpoint) -> tuple[Channel, Any]:
