@@ -3,7 +3,8 @@
 1. Nothing stops until each site has said what it runs, and the change from that is known to be safe.
 2. Jobs that could not be saved later are saved and held.
 3. Sites restart one at a time, each only once the coordinator has the ones before it back. A site is left running if
-   nothing that it reads has changed. If one fails, all go back to the file that the coordinators ran with.
+   nothing that it reads has changed. If one fails, all go back to the file that the coordinators ran with, unless
+   that would give up new store servers which may have the only copies of something.
 4. While a site's daemons wait in its queue, no other site that runs is restarted. If they must change at a chosen
    moment, nothing begins until a job stands by for them.
 5. For an upgrade, daemons that are down start, all jobs are held, all sites stop, and all start with the new release.
@@ -276,6 +277,11 @@ class Rollout:
             return ""
         if stuck := [name for name in self._sent if not self._found[name].can_go_back]:
             return f"\nThe earlier file names a store that is gone from {stuck[0]}. Mend this one, and apply it again"
+        if needed := self._with_needed_new_stores():
+            return (
+                f"\nThe edit has not been taken back, since the new store servers at {', '.join(needed)} may already "
+                f"have the only copies of some data. Mend {self._home.file}, and apply it again"
+            )
         failures = []
         for name in safe_order(before, self._sent, self._change.added):
             try:
@@ -295,6 +301,23 @@ class Rollout:
         if failures:
             return f"\nNot all sites could be put back ({failures[0]}): run `towline apply` again, with either file"
         return f"\nThe edit has been taken back at all sites, but is still in {self._home.file}"
+
+    def _with_needed_new_stores(self) -> list[str]:
+        """A new server is used as soon as it runs, even by daemons that have the earlier file."""
+        old, new = self._change.before.store_addresses, self._change.after.store_addresses
+        gaining = [
+            name
+            for name in self._sent
+            if len(new.get(name, ())) > len(old.get(name, ())) or self._found[name].leaves_data
+        ]
+        serving = [name for name in gaining if name in self.outcomes or name in self._queued]  # any other went back
+        if serving and len(gaining) >= self._change.after.copies:
+            self._tell(f"checking that what is stored at {', '.join(serving)} has other copies")
+            try:
+                service.require_other_copies(self._home, serving)
+            except (Refusal, OSError):
+                return serving
+        return []
 
     def update(self, name: str) -> None:
         self._sent += [name] * (name not in self._sent)
