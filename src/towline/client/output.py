@@ -108,6 +108,7 @@ async def changes(
                 known = {
                     field: value for field, value in msgspec.structs.asdict(end).items() if value not in ("", None)
                 }
+                del known["kin"]  # which is only for the coordinator
                 blank = JobStatus(id=name, state=end.state, reason=None, ranks=0, incarnations=[], checkpoints=[])
                 jobs[name] = msgspec.structs.replace(jobs.get(name, blank), **known, **files, **facts)
             elif jobs.pop(name, None):

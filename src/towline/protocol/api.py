@@ -89,6 +89,8 @@ class Removed(Record, omit_defaults=True):
     exit_status: int | None = None
     failed_saves: int = 0
     work_lost: bool = False
+    submitter: JobId = ""  # this and `kin` keep a chain together, and are set only for a job that delivers
+    kin: list[tuple[int, int]] = []  # spans of ids: its other tries, and the jobs that it has submitted
 
 
 class Changes(Record):

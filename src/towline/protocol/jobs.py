@@ -157,7 +157,7 @@ class JobSpec(Record):
     # The coordinator sets these three for a rerun. See `coordinator/state/legs.py`.
     awaits_repeats: dict[JobId, JobId] = {}  # those of `needs` that a job is yet to submit again, each with that job
     keeps_inputs: bool = False  # it has all its files, and waits for `needs` only to deliver after them
-    replaces_deliveries_of: list[tuple[int, int]] = []  # spans of ids
+    replaces_deliveries_of: list[tuple[int, int]] = []  # spans of ids, each without its end
     # These tell a repeat from other work, and are set only under a key that the user chose.
     content_id: str = ""  # a hash of all the bundle's bytes, in the place of `software_id`
     needs_id: str = ""  # a hash of `needs` and `input_from` as the user wrote them
