@@ -14,6 +14,7 @@ from tests.store.test_delivery_meddling import deliver_and_drop, read
 from towline.protocol.delivery import Unlisted
 from towline.protocol.jobs import Stored
 from towline.protocol.snapshot import SNAPSHOT_VERSION, Snapshot
+from towline.protocol.steps import spans_of
 from towline.store.in_place import PIECE_BYTES
 from towline.store.server.checked_batches import framed, read_batches
 from towline.store.server.delivery.copies import hashed_name
@@ -309,3 +310,9 @@ async def test_a_chains_rerun_replaces_only_what_that_chain_has_left(site, first
         (site.there / "a.nc").write_bytes(b"yours")
     await site.deliver([await site.file("a.nc", b"again")], job="4", replaces=[(first, 3)])
     assert (site.arrived() == {"a.nc": b"again"}) == (first == 2 and not is_edited)
+
+
+async def test_a_chains_rerun_spares_the_job_whose_id_follows_the_chains(site):
+    await site.deliver([await site.file("a.nc", b"another job's")], owner="three", job="3")
+    await site.deliver([await site.file("a.nc", b"again")], job="4", replaces=spans_of([1, 2]))
+    assert site.arrived() == {"a.nc": b"another job's"}

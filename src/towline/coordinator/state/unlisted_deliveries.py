@@ -34,7 +34,7 @@ class UnlistedDeliveries:
         if not (names := history.by_destination.get((target.site, target.directory))):
             return []
         spans, tries = tables.specs[target.job].replaces_deliveries_of, tables.jobs[target.job].rerun_of
-        repeated = {name for name in names if name in tries or any(low <= int(name) <= high for low, high in spans)}
+        repeated = {name for name in names if name in tries or any(first <= int(name) < end for first, end in spans)}
         found = []
         for name in sorted(names, key=lambda name: (name not in repeated, -int(name)))[:_MOST_PER_ROUND]:
             if name != target.job and (job := tables.jobs.get(name)) and job.output:

@@ -241,7 +241,7 @@ class Judge:
         spans, user = self._order.replaces, self._order.target.user
         entries = await in_thread(self._neighbours.entries_from, path, spans[0][0], user) if spans else {}
         for job, entry in entries.items():
-            is_replaced = entry.is_own and any(first <= job <= last for first, last in spans)
+            is_replaced = entry.is_own and any(first <= job < end for first, end in spans)
             if is_replaced and (held := await in_thread(self._destination.holds, path, entry.pieces)):
                 await in_thread(self._neighbours.take_over, path, entry.pieces, (status.st_size, status.st_mtime_ns))
                 return Found(entry.pieces, held, is_sealed=True)
