@@ -53,6 +53,13 @@ def submitter_of(context: Context, name: JobId) -> JobId:
     return queue.submitter if is_known and (queue := _spec_of(context, name).queue) and queue.alias else ""
 
 
+def kin_of(context: Context, job: Job) -> set[JobId]:
+    """Its other tries, and the jobs that it has submitted, unless all those of a call have been removed."""
+    keys = (submission_name(job.user, key_of_call(job.id, index)) for index in range(job.calls_taken))
+    made = (name for each in filter(None, map(context.tables.submissions.get, keys)) for name in each.jobs)
+    return {*job.rerun_of, *job.reruns, *made}
+
+
 def why_not_followed(context: Context, spec: JobSpec) -> str:
     """Files can be brought only into the job's own directory. Anywhere else it would find stale ones."""
     for name in spec.queue.follows if spec.queue else ():

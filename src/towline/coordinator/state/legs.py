@@ -6,9 +6,9 @@ from graphlib import TopologicalSorter
 from msgspec.structs import replace
 
 from towline.coordinator.state.context import Context
-from towline.coordinator.state.followed import submitter_of
+from towline.coordinator.state.followed import kin_of, submitter_of
 from towline.coordinator.state.records import Job
-from towline.coordinator.state.retention import key_of_call, submission_name
+from towline.coordinator.state.removals import end_of, removed_by_submitter
 from towline.protocol.base import JobId
 from towline.protocol.jobs import JobSpec
 from towline.protocol.steps import numbers_in, spans_of
@@ -82,12 +82,13 @@ def _chains_of(context: Context, before: dict[JobId, set[JobId]]) -> dict[JobId,
     linked = {name: set(others) for name, others in before.items()}
     for name, other in ((name, other) for name, others in before.items() for other in others):
         linked[other].add(name)
+    removed = removed_by_submitter(tables) if before else {}
     for start in (name for name in sorted(before, key=int) if name not in chains):
         todo, seen = [start], {start}
-        for job in filter(None, map(tables.jobs.get, todo)):
-            keys = (submission_name(job.user, key_of_call(job.id, index)) for index in range(job.calls_taken))
-            made = (name for each in filter(None, map(tables.submissions.get, keys)) for name in each.jobs)
-            todo += (new := {*linked.get(job.id, ()), *job.rerun_of, *job.reruns, *made} - seen)
+        for name in todo:
+            job = tables.jobs.get(name)
+            kin = kin_of(context, job) if job else map(str, numbers_in(end_of(tables, name).kin))
+            todo += (new := {*linked.get(name, ()), *kin, *removed.get(name, ())} - seen)
             seen |= new
         chains |= dict.fromkeys(seen & before.keys(), spans_of(sorted(map(int, seen))))
     return chains

@@ -308,7 +308,7 @@ class UserRequests:
             tables.removed_side_jobs.put(side.job.id, side)
         for job in jobs:
             self.context.apply(job, events.TerminationOver(BeingRemoved()))
-            note_removal(tables, job)
+            note_removal(self.context, job)
             self.lifecycle.dependencies.advance(job)
             self.submissions.remove(job)
             self.lifecycle.dependencies.note_removal(job.id)
