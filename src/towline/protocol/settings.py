@@ -66,6 +66,8 @@ class Submitter(Record):
     tuning: list[str] = []
     profiles: dict[str, Profile] = {}  # by the kind of shell, for the login scripts that they may submit
     counted_steps: dict[str, list[CountedStep]] = {}  # in its scripts, by the `NodeSize` of the job that runs them
+    # If they name `sbatch` or `qsub`, by a script's name: the lines about jobs' ids in it, and in those that it runs.
+    id_lines: dict[str, str] = {}
     lacks_mpi: bool = (
         False  # nothing that it is seen to run is linked with one, so its scripts may be written for any launcher
     )

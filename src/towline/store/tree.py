@@ -153,6 +153,7 @@ class Sights(msgspec.Struct, omit_defaults=True):
     script: bytes = b""  # the start of its text, which tells what those were for
     appending: set[int] = set()  # the ids of the files that Fortran has opened at their ends
     opened: dict[int, int] = {}  # the inputs that it has opened by name, by their indexes
+    removed: dict[bytes, int] = {}  # the absolute paths that an input has left, and when anything last left them
 
 
 class Tree(msgspec.Struct):
