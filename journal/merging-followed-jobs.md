@@ -34,6 +34,6 @@ first submitted version of each changed file, and what earlier jobs left in writ
 one or two numbers for each earlier job. A follower waits while an ended job's last files have only one copy, and a leg waits for up to
 `patience_s` for a side job whose script is over.
 
-**What remains.** Only a date tells whether the user wrote a file before or after a job that has not been fetched, and a removal is dated
-by its job's end. A job learns what its giver's directory had been fetched only from its own directory, so one that a script submits must
+**What remains.** Only a date tells whether the user wrote a file before or after a job that has not been fetched. A removal
+[has its own date](bugs/follower-lacks-file-that-you-wrote-after-its-removal.md). A job learns what its giver's directory had been fetched only from its own directory, so one that a script submits must
 name those earlier jobs too.

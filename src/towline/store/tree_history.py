@@ -17,7 +17,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from towline.protocol.queue_job import Received
-from towline.store.tree import FORGOTTEN, UNKNOWN_FORK, File, History, Lineage, Symlink, Tree, Write
+from towline.store.tree import FORGOTTEN, UNKNOWN_FORK, File, History, Lineage, Symlink, Tree, Write, parents_of
 from towline.store.tree_namespace import Named, Namespace
 
 SPARE_WRITES = 1000  # that are kept though they could be forgotten, besides one for each entry
@@ -168,8 +168,17 @@ class Tracked:
             is_same_inode = origin < len(inputs) and (inputs[origin] if origin >= 0 else None) is old
             if write := self._write_of(run, path, old, new, is_same_inode and at not in rewritten):
                 self._note(path, old, write)
+        removed = result.sights.removed if result.sights else {}
         for path in before.keys() - self.files.entries.keys():
-            self._note(path, before[path], Write(run.job, run.ended_ns, is_removal=True))
+            self._note(path, before[path], Write(run.job, self._removal_ns(run, path, removed), is_removal=True))
+
+    def _removal_ns(self, run: Run, path: bytes, removed: Mapping[bytes, int]) -> int:
+        """`removed` is as in `Sights`. If that tells nothing of the path or of a folder that is gone, the job's end."""
+        known = [each for each in (path, *parents_of(path)) if each in removed] if removed else []
+        if all(each in self.files.entries for each in known):
+            return run.ended_ns
+        last_ns = max(removed[each] for each in known)
+        return last_ns if run.submitted_ns <= last_ns <= run.ended_ns else run.ended_ns
 
     def _write_of(self, run: Run, path: bytes, old: Named | None, new: Named, only_grew: bool) -> Write | None:
         # `mv`, `tar` and `cp -p` leave a time that is not that of the write.

@@ -177,6 +177,7 @@ class Model:
         self.counted = CountedWrites()
         self.stand_ins: set[int] = set()  # copies in the place of hard links to files outside, until they are changed
         self.on_stand_in_changed: Callable[[bytes], None] = lambda path: None
+        self.on_name_lost: Callable[[bytes, Inode, int], None] = lambda path, inode, time_ns: None
         self.latest_ns = 0  # of all changes
         self.removed: OrderedDict[bytes, Former] = OrderedDict()  # the files that last lost a name, by that path
         self.moved_ns: dict[int, int] = {}  # by directory: when it was last renamed, in this incarnation
@@ -354,6 +355,7 @@ class Model:
         if parent != UNLINKED:
             self.removed[path := self.path(parent, name)] = Former(earlier_ns, inode.size, time_ns)
             self.removed.move_to_end(path)
+            self.on_name_lost(path, inode, time_ns)
             if len(self.removed) > _MOST_REMOVED:
                 self.removed.popitem(last=False)
         return inode

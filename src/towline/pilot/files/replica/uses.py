@@ -32,7 +32,7 @@ from towline.host.layouts.files import (
     WROTE,
 )
 from towline.pilot.files.replica.file_table import Record
-from towline.pilot.files.replica.model import Model, is_changed_input
+from towline.pilot.files.replica.model import Inode, Model, is_changed_input
 from towline.pilot.run_directory import RunPath
 from towline.store.looks import MOST_PATHS, add_look, joined_looks
 from towline.store.paged.names import OUTPUT_TOPS, input_index, is_input, path_in_tree
@@ -59,6 +59,7 @@ def joined_sights(of_nodes: Iterable[Sights | None]) -> Sights | None:
         return None
     sights = Sights(last_times(part.found for part in parts), touched=joined_looks(part.touched for part in parts))
     sights.opened = last_times(part.opened for part in parts)
+    sights.removed = last_times(part.removed for part in parts)
     for part in parts:
         sights.script = sights.script or part.script
         sights.appending |= part.appending
@@ -83,6 +84,7 @@ class Uses:
         self.read_earlier = set[int]()  # the indexes of the inputs that any node had read before the restore
         self._opened = set[int]()  # or rewound since the restore, after which a read that goes on is logged again
         self._recent = deque[bytes](maxlen=_MOST_RECENT_LOOKS)  # keys of `looks`
+        model.on_name_lost = self._note_removal
 
     @property
     def _notes_reads(self) -> bool:
@@ -153,6 +155,14 @@ class Uses:
         key, listed = folder in self._model.inodes and self._key_of(self._model.path(folder, b".")), self.sights.listed
         if key and (is_input(folder) or len(listed) < MOST_PATHS or os.path.dirname(key) in listed):
             listed.setdefault(os.path.dirname(key), {})[lister] = time_ns
+
+    def _note_removal(self, path_in_job: bytes, inode: Inode, time_ns: int) -> None:
+        """Folders always find room, since the move of one ends all the paths below it once more."""
+        removed = self.sights.removed
+        is_wanted = is_input(inode.id) and (len(removed) < MOST_PATHS or stat.S_ISDIR(inode.mode))
+        key = self.keeps_reads and (is_wanted or removed) and self._key_of(path_in_job)
+        if key and (is_wanted or key in removed):
+            removed[key] = max(time_ns, removed.get(key, 0))
 
     def touched_while_empty(self, records: Sequence[Record]) -> set[int]:
         """Call it before the model has these records' changes."""
