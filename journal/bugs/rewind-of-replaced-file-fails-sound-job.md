@@ -10,6 +10,6 @@ Found by a model testing the newest fixes. [The fix for later reads](second-read
 
 **Other options.** To ignore rewinds would miss `echo new >ocean.nml`. To record inode numbers at the submission would make equal inputs differ. Neither was built.
 
-**Cost.** About 12 more bytes in each cut for each opened input, and a row in the record of rivals for each write in place and each read that comes over 10 ms after its opening. Where a file system keeps no times of birth, the user's write to an open file is missed if its folder has changed too. So is one that is followed by a `chmod`.
+**Cost.** About 12 more bytes in each cut for each opened input, and a row in the record of rivals for each write in place and each read that comes over 10 ms after its opening. Where a file system keeps no times of birth, the user's write to an open file is missed if its folder has changed too. So was [one that is followed by a `chmod`](chmod-hides-write-to-open-input.md).
 
 **Test.** `test_an_open_file_shows_only_a_change_in_place` in `tests/end_to_end/test_stale_names.py`.

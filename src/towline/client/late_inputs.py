@@ -251,17 +251,33 @@ def _stale_reads(uses: JobUses, since_ns: int) -> list[bytes]:
     """Like `_touched_before`. After a file's opening, only a write to that very file counts."""
     held = uses.held_since
     later = _touched_before(uses, since_ns, {path: uses.reads[path] for path in held})
-    in_place = [path for path in later if _was_written_in_place(path, held[path])]
+    has_all = functools.cache(functools.partial(_has_all_submitted_files, uses))
+    in_place = [path for path in later if _was_written_in_place(path, held[path], since_ns, has_all)]
     return _touched_before(uses, since_ns, uses.reads | held) + in_place
 
 
-def _was_written_in_place(path: bytes, since_ns: int) -> bool:
-    """Whether the file has changed since then, and already lay there."""
+def _has_all_submitted_files(uses: JobUses) -> bool:
+    supplied = set(uses.inputs.supplied)
+    entries = (each for at, each in enumerate(uses.before.entries.items()) if at not in supplied)
+    return all(_status_of(path) for path, entry in entries if isinstance(entry, File))
+
+
+def _was_written_in_place(path: bytes, since_ns: int, submitted_ns: int, has_all_inputs: Callable[[], bool]) -> bool:
+    """Whether the file has changed since then, and already lay there.
+
+    A `chmod` after the write leaves the same times as a move. But a file that is older than the submission would mostly
+    have come from another input's place.
+    """
     status, folder = _status_of(path), _status_of(os.path.dirname(path))
     if not (status and folder and status.st_ctime_ns >= since_ns):
         return False
-    is_older = (born_ns := birth_ns(path)) is not None and born_ns < since_ns
-    return folder.st_ctime_ns < since_ns or (is_older and status.st_mtime_ns == status.st_ctime_ns)  # as no move leaves
+    if folder.st_ctime_ns < since_ns:
+        return True
+    if (born_ns := birth_ns(path)) is None or born_ns >= since_ns:
+        return False
+    if status.st_mtime_ns == status.st_ctime_ns:  # as no move leaves
+        return True
+    return born_ns < submitted_ns and since_ns <= status.st_mtime_ns < status.st_ctime_ns and has_all_inputs()
 
 
 def _is_still_there(uses: JobUses, path: bytes) -> bool:
