@@ -18,7 +18,7 @@ from towline.batch.login_profile import after_profile
 from towline.batch.own_options import combined, likeness_of, options_for, override, own_lines, settled_by, success_check
 from towline.batch.plan import programs_for, queue_job, refuse_unknown_ranks
 from towline.batch.request import Request, take_options
-from towline.batch.script_uses import meaning_of_shared_id, shared_id_in
+from towline.batch.script_uses import meaning_of_shared_id, names_run_by, shared_id_in
 from towline.batch.shells import command_for, interpreter_of, is_login, shell_among
 from towline.batch.variables import names_in_folders
 from towline.protocol.base import Refusal
@@ -108,7 +108,9 @@ def next_job(queue: Queue, words: Sequence[str], text: str, caller: Caller, alia
     new_queue.callers_umask, new_queue.callers_limits = caller.umask, caller.soft_limits
     if own:
         new_queue.modules_home, new_queue.own_directives = own.modules_home, own.own_directives
-    new_queue.shared_id = shared_id_in([text]) if members else None
+    if members:
+        helpers = (caller.submitter.id_lines.get(each, "") for each in sorted(names_run_by(text)))
+        new_queue.shared_id = shared_id_in([text, *filter(None, helpers)])
     follows = {CALLER if _means_caller(job, caller) else job: how for job, how in request.follows.items()}
     new_queue.follows = {CALLER: "any", **follows}
     new_queue.from_login = not request.exports_all or bool(own and own.from_login)

@@ -2,7 +2,7 @@
 
 import os
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from towline.protocol.queue_commands import LAUNCHER
 from towline.protocol.queue_job import SharedId
@@ -17,6 +17,8 @@ _DEPENDENCY = re.compile(r"""\bafter(?:ok|any|notok|corr)?(?::["']?[\w${}]+["']?
 _MESSAGE = re.compile(r"(?m)^[ \t]*echo [^\n;|&`(>]*$")
 _JOBS_ID = re.compile(r"\bSLURM_JOB_?ID\b")
 _ARRAYS_ID = re.compile(r"""\bSLURM_ARRAY_JOB_ID\b(?![}"]+_)""")
+_ABOUT_IDS = re.compile(r"SLURM_(ARRAY_)?JOB_?ID|\bafter(ok|any|notok|corr)?:")
+_SUBMISSION = re.compile(r"\b(sbatch|qsub)\b[^\n;|&`)]*")
 
 
 def _expanded(code: str) -> str:
@@ -62,6 +64,33 @@ def shared_id_in(texts: Iterable[str]) -> SharedId | None:
     if not (_JOBS_ID.search(rest) and _ARRAYS_ID.search(rest)):
         return None
     return meaning_of_shared_id(code)
+
+
+def names_run_by(text: str) -> set[str]:
+    """The words that may be names of scripts which it runs. One that it submits is another job's."""
+    code = _MESSAGE.sub("", _COMMENT.sub("", text.replace("\\\n", "")))
+    return set(re.findall(r"[\w.+-]+", _SUBMISSION.sub("", code)))
+
+
+def id_lines_of(scripts: Mapping[str, str]) -> dict[str, str]:
+    """As in `Submitter`. Takes the scripts' texts by their paths."""
+    if not any(map(_ARRAYS_ID.search, scripts.values())):
+        return {}
+    lines, runs = dict[str, list[str]](), dict[str, set[str]]()
+    for path, text in scripts.items():
+        lines.setdefault(name := os.path.basename(path), []).extend(filter(_ABOUT_IDS.search, text.split("\n")))
+        runs.setdefault(name, set()).update(names_run_by(text))
+    found = {}
+    for name in lines:
+        reached = [name]
+        for each in reached:  # which grow meanwhile
+            reached += sorted((runs[each] & lines.keys()).difference(reached))
+        found[name] = "\n".join(line for each in reached for line in lines[each])
+    return {_as_text(name): _as_text(text) for name, text in found.items() if text}
+
+
+def _as_text(decoded: str) -> str:
+    return os.fsencode(decoded).decode(errors="replace")
 
 
 def meaning_of_shared_id(text: str) -> SharedId:

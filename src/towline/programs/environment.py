@@ -17,6 +17,7 @@ from pathlib import Path
 import msgspec
 
 from towline.batch.counted_steps import counted_steps
+from towline.batch.script_uses import id_lines_of
 from towline.batch.variables import WITHOUT_VALUE
 from towline.host.elf import ELF_MAGIC, is_elf
 from towline.programs.launches import launches_in
@@ -301,6 +302,11 @@ class Shell:
         found = {size: search(has_tasks=size != "open") for size in ("open", "cores open")}
         return {size: steps for size, steps in found.items() if steps}
 
+    @functools.cached_property
+    def _id_lines(self) -> dict[str, str]:
+        paths = (path for path in sorted(self.code) if self.submits and not is_elf(path))
+        return id_lines_of({str(path): read_script(path) for path in paths})
+
     def settings(self, *, with_paths: bool) -> bytes:
         """The content of a bundle's SETTINGS_FILE."""
         settings = ProcessSettings(
@@ -324,6 +330,7 @@ class Shell:
             withheld_stdin=self.withheld_stdin,
             watches_python=True,
             counted_steps=self._counted_steps,
+            id_lines=self._id_lines,
             command_dirs=list(map(os.fsencode, command_dirs)),
         )
         if self.login:
