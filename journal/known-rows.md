@@ -182,10 +182,10 @@ Those that already had a file of their own are not repeated. The [other leads](l
 | `apply` misses a branch whose parent has been removed. | [apply-removes-site-with-delivered-files](bugs/apply-removes-site-with-delivered-files.md) | Open, with a test: [apply-misses-branch-of-removed-job](bugs/apply-misses-branch-of-removed-job.md). |
 | A follower builds the path of a folder of `--writes`. | [follower-lacks-writes-named-by-variable](bugs/follower-lacks-writes-named-by-variable.md) | Open, with a test: [follower-misses-writes-by-built-path](bugs/follower-misses-writes-by-built-path.md). |
 | Members' `singleton` jobs miss each other's changes there. | [singleton-lets-members-jobs-overlap](bugs/singleton-lets-members-jobs-overlap.md) | Open, with a test: [members-singletons-miss-each-others-writes](bugs/members-singletons-miss-each-others-writes.md). |
-| A removal is dated by its job's end. | [merging-followed-jobs](merging-followed-jobs.md) | Open, with a test: [follower-lacks-file-that-you-wrote-after-its-removal](bugs/follower-lacks-file-that-you-wrote-after-its-removal.md). |
-| A write to an open input is missed after a `chmod`. | [rewind-of-replaced-file-fails-sound-job](bugs/rewind-of-replaced-file-fails-sound-job.md) | Open, with a test: [chmod-hides-write-to-open-input](bugs/chmod-hides-write-to-open-input.md). |
-| A comparison of an array's ids is not seen. | [ids-and-ends-of-chains](ids-and-ends-of-chains.md) | Open, with a test: [submitted-array-picks-no-member](bugs/submitted-array-picks-no-member.md). |
-| Under `set -v` a here-document counts as success. | [trace-of-trap-passes-success-check](bugs/trace-of-trap-passes-success-check.md) | Open, with a test: [printed-here-document-passes-success-check](bugs/printed-here-document-passes-success-check.md). |
+| A removal is dated by its job's end. | [merging-followed-jobs](merging-followed-jobs.md) | Fixed: [follower-lacks-file-that-you-wrote-after-its-removal](bugs/follower-lacks-file-that-you-wrote-after-its-removal.md). |
+| A write to an open input is missed after a `chmod`. | [rewind-of-replaced-file-fails-sound-job](bugs/rewind-of-replaced-file-fails-sound-job.md) | Fixed: [chmod-hides-write-to-open-input](bugs/chmod-hides-write-to-open-input.md). |
+| A comparison of an array's ids is not seen. | [ids-and-ends-of-chains](ids-and-ends-of-chains.md) | Fixed: [submitted-array-picks-no-member](bugs/submitted-array-picks-no-member.md). |
+| Under `set -v` a here-document counts as success. | [trace-of-trap-passes-success-check](bugs/trace-of-trap-passes-success-check.md) | Open, with a test: [echoed-data-passes-success-check](bugs/echoed-data-passes-success-check.md). It is [fixed for code](bugs/printed-here-document-passes-success-check.md). |
 | A disk's late error is missed at `exec`. | [quota-at-close-fails-sound-job](bugs/quota-at-close-fails-sound-job.md) | Open, with a test: [refused-write-is-missed-at-exec](bugs/refused-write-is-missed-at-exec.md). |
 | A loopback port is each node's own. | [abstract-socket-lock-has-two-winners](bugs/abstract-socket-lock-has-two-winners.md) | Open, with a test: [loopback-port-has-two-winners](bugs/loopback-port-has-two-winners.md). |
 | A static program gets a link's size on the disk. | [absolute-link-has-wrong-size](bugs/absolute-link-has-wrong-size.md) | Open, with a test: [static-tool-sees-wrong-link-size](bugs/static-tool-sees-wrong-link-size.md). |

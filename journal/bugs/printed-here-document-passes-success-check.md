@@ -1,19 +1,15 @@
 # Under `set -v`, the echo of a here-document that `cat` writes to a file passes the success check
 
-**Open.** `tests/known_issues/test_scripts.py` shows it.
+Found by a model that tried what the journal called left over.
 
-Kind: wrong answer
-Rank: 3
-Area: Ends
-Promise: `docs/jobs.md`, no shell trace counts (J18)
-Trigger: After `set -v` and its step, a script runs `cat >check <<EOF` with the success text in the body. The model has not printed that text.
-Expected: The job fails its check.
-Got: It completes.
-Cause: `pilot/lead/traces.py` [counts a body that `cat` may print](trace-of-trap-passes-success-check.md), unless the script is seen to run its file.
-Repeats: every time
-Control: Without `set -v` the job fails.
-Avoid: Write such files before the first step, or use `set -x`.
-Made by: no fix
-Found by: a model that tried what the journal called left over
+**How it showed.** After `set -v`, a script ran `cat >check <<EOF` with `grep -q "NORMAL END" log` in the body. The job completed, though its model had not printed that text.
 
-No further fix was tried.
+**Cause.** `pilot/lead/traces.py` [counted a body that `cat` may print](trace-of-trap-passes-success-check.md), unless the script was seen to run its file.
+
+**Fix.** In any here-document, the echo of a line that is plainly code does not count: a search, a comparison, an `echo` or `printf`, or the setting of a variable that the body uses.
+
+**Rejected, by reading.** Leaving out every body that goes to a file. A script may write its status so, and then print that file or have it checked. So [the echo of data still counts](echoed-data-passes-success-check.md).
+
+**Test.** `test_nor_does_the_echo_of_code_in_a_here_document_that_never_runs` in `tests/pilot/test_traces.py`.
+
+**For users.** Under `1d6c495b`, check the logs of completed jobs whose scripts use `set -v` and have the success text in a here-document.

@@ -10,7 +10,7 @@ Found by a model testing the system.
 
 **Rejected.** Reading every quoted string as code: `say() { echo "+++ $1"; }; say "run had a NORMAL END"` would fail a sound job. A first try took `eval "$check"` for any command at all, with the same effect.
 
-**Limit.** Under `set -v`, a here-document for `cat` still counts unless the script is seen to run its file.
+**Limit.** Under `set -v`, [data in a here-document for `cat`](echoed-data-passes-success-check.md) still counts.
 
 **Test.** `tests/pilot/test_traces.py` has bash trace 11 such scripts.
 

@@ -26,19 +26,10 @@ def test_a_follower_that_builds_the_path_of_a_changed_folder_does_not_read_its_o
     return done.stdout == "30\n" or (done.returncode != 0 and "--writes" in done.stderr)
 
 
-@known_issue("printed-here-document-passes-success-check")
-def test_the_echo_of_a_here_document_that_goes_to_a_file_is_no_success(towline):
-    (towline.cwd / "job").write_text(f'{BATCH}set -v\nsrun true\ncat >check <<EOF\ngrep -q "NORMAL END" log\nEOF\n')
+@known_issue("echoed-data-passes-success-check")
+def test_the_echo_of_data_that_goes_to_a_file_is_no_success(towline):
+    (towline.cwd / "job").write_text(f'{BATCH}set -v\nsrun true\ncat >namelist <<EOF\nlast = "NORMAL END"\nEOF\n')
     return not passes_the_check(towline, ["job"], "NORMAL END")
-
-
-@known_issue("submitted-array-picks-no-member")
-def test_a_helper_of_an_array_that_a_job_submits_picks_one_member_by_its_ids(towline):
-    towline.script("pick", '[ "$SLURM_JOB_ID" != "$SLURM_ARRAY_JOB_ID" ] || touch chosen')
-    (towline.cwd / "array").write_text(f"{BATCH}#SBATCH --array=1-2\n./pick\n")
-    (towline.cwd / "job").write_text(f"{BATCH}sbatch array\n")
-    done = run(towline, "job")
-    return any(towline.cwd.rglob("chosen")) or (done.returncode != 0 and "SLURM_ARRAY_JOB_ID" in done.stderr)
 
 
 @known_issue("mpiexec-dies-of-sigalrm")

@@ -103,6 +103,26 @@ def test_nor_does_the_trace_of_code_in_a_string_or_in_a_file_that_the_script_wri
         assert holds_words([said], TEXT, trace_pattern(TEXT, [script], {})) == bool(last), said
 
 
+@pytest.mark.parametrize("opening", ["cat >check", "tee check >/dev/null", "sed s/a/b/ >>check"])
+@pytest.mark.parametrize(
+    "body",
+    [
+        'grep -q "NORMAL END" log',
+        "cd run && if ! LC_ALL=C /bin/egrep -q 'NORMAL END' log; then exit 1; fi",
+        '[ "$(tail -n 1 log)" = "NORMAL END" ]',
+        'wanted="NORMAL END"\n./check.py "$wanted"',
+        "./model && echo NORMAL END",
+    ],
+)
+def test_nor_does_the_echo_of_code_in_a_here_document_that_never_runs(tmp_path, opening, body):
+    notes = [f"cat >note <<EOF\n{line}\nEOF\ncat note" for line in ("test 1 NORMAL END", 'status="NORMAL END"')]
+    for last in ("", *PRINTING, *notes):
+        (tmp_path / "script").write_text(script := f"set -v\n{opening} <<'EOF'\n{body}\nEOF\n{last}\n")
+        said = subprocess.run(["bash", "script"], cwd=tmp_path, stdout=subprocess.PIPE, stderr=subprocess.STDOUT).stdout
+        assert holds_words([said], TEXT)
+        assert holds_words([said], TEXT, trace_pattern(TEXT, [script], {})) == bool(last), said
+
+
 @pytest.mark.parametrize("start", ["set -v", "set echo"])
 def test_no_argument_holds_a_text_that_is_only_printed(start):
     traced = trace_pattern(TEXT, [f'{start}\ntest -n "$1" && echo "test $1 {TEXT}"'], {})

@@ -29,6 +29,9 @@ _RUNS_FILE = re.compile(r"(?<![\w.])(?:(?:ba|da|k|z|t?c)?sh|source|\.)(?: +-\w+)
 _RUNS_INPUT = re.compile(r"\| *(\S*/)?(ba|da|k|z|t?c)?sh\b")
 _PRINTS = re.compile(r"\b(echo|printf)\s")
 _COMPARES = re.compile(r"((if|while) +(! +)?)?(test|\[\[?|[ef]?grep)\s")
+_IS_NO_MESSAGE = re.compile(
+    r"((if|while) +(! +)?)?(\w+=\S* +)*((\S*/)?([efz]?grep|awk|sed|echo|printf)\s|(test|\[\[?|\()\s?.*\s[!=]?[=~]\s)"
+)
 _TO_FILE = re.compile(r">(?!&| */dev/)")
 _MAY_TRACE = re.compile(r"(?<![\w-])-[a-zA-Z]*x|:--[a-zA-Z]*x|xtrace")
 _MOST_NESTED = 4
@@ -61,7 +64,18 @@ def trace_pattern(text: str, scripts: Collection[str], env: Mapping[str, str]) -
         sources = (line.partition(text)[0].lstrip() for line in part.split("\n") if text in line)
         sign_of_code = "['\"#]" if is_shells else "['\"#/]"
         verbatim += [rf"^\s*{re.escape(source)}$" for source in sources if re.search(sign_of_code, source)]
+    bodies = (body for each in scripts for _, body in split_here_documents(each)[1])
+    verbatim += [rf"^\s*{re.escape(source)}$" for body in bodies for source in _code_before(text, body)]
     return "|".join([rf"(?<![A-Za-z_])({starts})"] * bool(starts) + verbatim + patterns)
+
+
+def _code_before(text: str, body: str) -> Iterator[str]:
+    """What precedes the text on those lines of a here-document that are plainly code, whatever becomes of it."""
+    for line in (line for line in body.split("\n") if text in line):
+        for command in (_OPENING.sub("", each, count=1) for each in _commands(line) if text in each):
+            is_used = (assignment := _ASSIGNMENT.match(command)) and re.search(rf"\$\{{?{assignment[1]}\b", body)
+            if (is_used or _IS_NO_MESSAGE.match(command)) and (source := line.partition(text)[0].lstrip()):
+                yield source
 
 
 def _any_start(text: str, commands: list[str], names: set[str]) -> str:
