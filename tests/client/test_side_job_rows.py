@@ -3,9 +3,11 @@
 import pytest
 
 from tests.client.played import files_in, played, shell
-from tests.client.test_marks import fetch
+from tests.client.test_marks import fetch, status_of
+from towline.client.fetching.receipts import Arrival, Had
 from towline.protocol.base import Refusal
 from towline.store.tree import File, History, Write
+from towline.store.tree_patterns import Patterns
 
 # The jobs whose rows each one starts with. A side job's come after those of the next leg.
 HAD = {1: [], 2: [1], 3: [1], 4: [1, 3, 2], 5: [1, 3, 2], 6: [1, 3, 2, 5, 4], 7: [1, 3, 2, 5, 4]}
@@ -76,3 +78,41 @@ async def test_rows_that_belong_between_others_drop_no_row_of_the_users(top, job
             await fetch(jobs[id], on_conflict="append")
     await fetch(jobs[7], on_conflict="append" if mine else "ask")
     assert rows_in(top) == "0123457" + mine
+
+
+@pytest.mark.parametrize("mine", ["", "9"])
+@pytest.mark.parametrize("how", ["one file", "a checkpoint"])
+async def test_a_partial_fetch_of_an_earlier_job_drops_no_row_of_the_users(top, jobs, how, mine):
+    await fetch(jobs[1])
+    if mine:
+        shell(top / "run", f"echo {mine} >> table")
+    if how == "one file":
+        await fetch(jobs[2], status=status_of(jobs[2], "running"), patterns=Patterns(["mean"]))
+    else:
+        await fetch(jobs[3], status=status_of(jobs[3], "running"), on_conflict="append")
+    if mine:
+        before = files_in(top)
+        with pytest.raises(Refusal, match="table has lines that its version lacks, and those of job 2, 3 must"):
+            await fetch(jobs[5])
+        assert files_in(top) == before
+        await fetch(jobs[2], on_conflict="append"), await fetch(jobs[3], on_conflict="append")
+    await fetch(jobs[5], on_conflict="append" if mine else "ask")
+    assert rows_in(top) == "01235" + mine
+
+
+async def test_a_job_that_an_older_fetch_has_undone_may_still_have_its_rows_there(top, jobs):
+    """As after fetches of later jobs, when nothing else records that its row came with theirs."""
+    await fetch(jobs[1])
+    shell(top / "run", "echo 3 >> table; echo 2 >> table")
+    directory = bytes(top / "run")
+    Arrival(directory, "", status_of(jobs[5]), HAD[5]).end(Had.ALL)
+    Arrival(directory, "", status_of(jobs[1]), []).undo([5])
+    with pytest.raises(Refusal, match="table has had the job's changes before"):
+        await fetch(jobs[3])
+
+
+async def test_a_poll_leaves_the_files_that_a_followers_fetch_has_brought(top, jobs):
+    await fetch(jobs[6])
+    for id in (1, 2, 3, 4, 5, 6):
+        assert await fetch(jobs[id], mirrors=True, replays=True) == []
+        assert (files_in(top / "run")["mean"], rows_in(top)) == ("6", "0123456")

@@ -169,7 +169,7 @@ async def write_job(
             if not await _is_borne_out(planner, plan, contents):
                 continue
             planner.with_lost_lines = with_lost_lines
-            refuse_to_drop_lines(planner, plan, view.gaps, fetch.on_conflict)
+            await refuse_to_drop_lines(planner, plan, contents, view.gaps, fetch.on_conflict)
             if chosen := await settle_conflicts(planner, plan, contents, fetch.on_conflict):
                 replaced.update(chosen)
                 continue
@@ -282,7 +282,7 @@ def _plan(
         planner.replaced, planner.replays = replaced, fetch.replays
         if arrival:
             planner.retried, planner.bytes_before_rows = view.retried, view.bytes_before_rows
-            planner.carried, planner.is_repeat = arrival.carried, arrival.is_repeat
+            planner.carried, planner.is_repeat = arrival.carried, arrival.is_repeat or arrival.was_undone
         planner.is_run, planner.is_interim, planner.outdated = fetch.mirrors, part.is_interim, outdated
         planner.has_neighbours = fetch.replays or (fetch.mirrors and root in fetch.chain.had)
         planner.removes = fetch.mirrors or (mirrors and fetch.chain.is_copy)
@@ -311,6 +311,8 @@ def _plan(
         sent = dict(sorted((sent | outdated).items())) if outdated else sent
         # A delivered file is the only copy, and one that is written early would be in the way of its own delivery.
         spared = following.delivered(sent.keys() - wanted.keys(), part.delivered)
+        if fetch.replays and arrival and arrival.came_with:
+            spared |= _superseded(record, descent, arrival.came_with, sent.keys() | wanted.keys())
         if spared := spared | following.delivered(wanted, part.postponed):
             sent, wanted = (following.without(items, spared.__contains__) for items in (sent, wanted))
         (planner, plan), later = planned(sent, wanted), set[bytes]()
@@ -323,6 +325,13 @@ def _plan(
         return planner, plan
     except OSError as error:
         raise Refusal(f"cannot write {os.fsdecode(error.filename or root)}: {error.strerror}") from None
+
+
+def _superseded(record: Record, descent: Descent, follower: int, paths: set[bytes]) -> set[bytes]:
+    """Of a job that came with the `follower`, the paths that the fetch of that or of a later job has written."""
+    own = int(descent.job.partition(" ")[0])
+    writers = {real: descent.id_of_writer(record.written[real]) for real in paths & record.written.keys()}
+    return {real for real, writer in writers.items() if writer == follower or writer > own}
 
 
 async def _is_borne_out(planner: Planner, plan: Plan, contents: Contents) -> bool:

@@ -49,18 +49,20 @@ def lack_at(history: History, entry: _Version, had: Mapping[int, Had], forgotten
 
 @dataclass
 class Gap:
-    """Of a file that lacks lines of earlier jobs, and has some that come after those in the input."""
+    """Of a file that lacks lines of earlier jobs, and has some that come after those in the input, or may have."""
 
     jobs: list[int]  # whose lines it lacks
-    size_bytes: int  # if nobody else has changed it
+    size_bytes: int | None  # if nobody else has changed it. None: it may have any part of their lines
 
 
 def gap_in(history: History, had: Mapping[int, Had]) -> Gap | None:
-    """None unless only lines are due, and it is known of each job whether the file has its lines."""
+    """None unless only lines are due."""
     marks = [had.get(each.job, Had.NOTHING) for each in history.writes]
-    due = [each for each, mark in zip(history.writes, marks, strict=True) if not mark]
-    if Had.UNKNOWN in marks or not all(each.is_append and each.job != FORGOTTEN for each in due):
+    due = [each for each, mark in zip(history.writes, marks, strict=True) if mark <= Had.UNKNOWN]
+    if not all(each.is_append and each.job != FORGOTTEN for each in due):
         return None
+    if Had.UNKNOWN in marks:
+        return Gap([each.job for each in due], None)
     if not due or due == history.writes[-len(due) :]:
         return None
     return Gap([each.job for each in due], history.writes[-1].end - sum(each.end - each.start for each in due))

@@ -7,6 +7,7 @@ killed fetch, or a run from before a restore, may have added the same lines.
 """
 
 import os
+import stat
 from collections.abc import Mapping
 from typing import Literal
 
@@ -47,13 +48,15 @@ async def settle_conflicts(planner: Planner, plan: Plan, contents: Contents, cho
     return replaced
 
 
-def refuse_to_drop_lines(planner: Planner, plan: Plan, gaps: Mapping[bytes, Gap], choice: OnConflict) -> None:
+async def refuse_to_drop_lines(
+    planner: Planner, plan: Plan, contents: Contents, gaps: Mapping[bytes, Gap], choice: OnConflict
+) -> None:
     """A file with a gap is written whole, which is right only if nobody else has added to it."""
     if planner.is_run or planner.is_interim or choice == "replace":
         return
     for real in (real for step in plan.files if step.way is not Way.APPEND for real in gaps.keys() & step.names):
         status, only_appends = plan.found[real], real in planner.wanted and planner.wanted[real].was_only_appended_to
-        if only_appends and status and status.st_size > gaps[real].size_bytes:
+        if only_appends and status and await _has_others_lines(planner, contents, real, status, gaps[real]):
             raise Refusal(
                 f"nothing of job {planner.job.partition(' ')[0]} was written, since {os.fsdecode(real)} has lines that"
                 f" its version lacks, and those of job {', '.join(map(str, sorted(gaps[real].jobs)))} must come first."
@@ -61,6 +64,21 @@ def refuse_to_drop_lines(planner: Planner, plan: Plan, gaps: Mapping[bytes, Gap]
                 " NAME.yours. To leave the file as it is, give --exclude NAME",
                 "conflict",
             )
+
+
+async def _has_others_lines(
+    planner: Planner, contents: Contents, real: bytes, status: os.stat_result, gap: Gap
+) -> bool:
+    if gap.size_bytes is not None:
+        return status.st_size > gap.size_bytes
+    file, size = planner.wanted[real].entry, status.st_size
+    if not (isinstance(file, File) and stat.S_ISREG(status.st_mode)) or planner.known(real, status):
+        return False
+    return size > file.size_bytes or not await contents.begins_with(real, _start_of(file, size))
+
+
+def _start_of(file: File, size_bytes: int) -> File:
+    return replace(file, size_bytes=size_bytes, extents=extents_within(file, 0, size_bytes))
 
 
 def _needs_a_choice(job: str, doubt: str) -> Refusal:
@@ -112,4 +130,4 @@ async def _has_only_grown(planner: Planner, contents: Contents, sent: File, stat
         return False
     if (mtime_of(status), status.st_ctime_ns) != (last.mtime_ns, last.ctime_ns):
         return False
-    return await contents.begins_with(real, replace(sent, size_bytes=start, extents=extents_within(sent, 0, start)))
+    return await contents.begins_with(real, _start_of(sent, start))

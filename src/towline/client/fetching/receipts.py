@@ -89,6 +89,12 @@ class _Marks(msgspec.Struct):
     def had(self, job: int) -> Had:
         return self.jobs[job].had if job in self.jobs else Had.NOTHING if job >= self.since else Had.UNKNOWN
 
+    def follower_that_brought(self, job: JobStatus) -> int:
+        """For a job that has a mark. 0 if its own fetch came first, or it has run again after a restore."""
+        mark = self.jobs[id := int(job.id)]
+        is_other_run = id in self.ran_again or mark.has_ended_again(job.ended_at or 0.0)
+        return 0 if is_other_run or mark.brought_by == id else mark.brought_by
+
     def note_new(self, jobs: set[int]) -> None:
         first = min(jobs, default=_BEYOND_ALL_IDS)
         self.forget(jobs)
@@ -310,6 +316,8 @@ class Arrival:
         self._undone = {id: mark.before_undo for id, mark in marks.jobs.items() if mark.before_undo > mark.had}
         self._overwritten = marks.overwritten
         self.is_repeat = marks.had(int(job.id)) >= Had.ALL_BUT_REMOVALS
+        self.was_undone = self._undone.get(int(job.id), Had.NOTHING) >= Had.ALL_BUT_REMOVALS  # after all had come
+        self.came_with = marks.follower_that_brought(job) if self.is_repeat else 0
         self.carried = {real for real, ids in marks.carried.items() if int(job.id) in ids}
 
     def files_with_lost_lines(self, ends_at: Mapping[int, float]) -> set[bytes]:
