@@ -36,6 +36,21 @@ The later fixes were timed in the same way at `266648cd`, on a day when the mach
 The cut was slower in two pairs of three, by 38% and 35%, and faster in the first. Delivery took 10 to 24% more memory in every pair. The first delivery's time was cut from
 that output. These are plain jobs, so the rows do not show what the stand-ins' jobs pay to record their listings, nor a static tool's extra walk of each outside path.
 
+The last fixes that touch cuts, deliveries and file calls were timed in the same way at `b56c6b94`.
+
+| What | `1d6c495b` | `b56c6b94` |
+|---|---|---|
+| A cut of 1 GB counts | 4.65, 4.31, 3.72 s | 4.55, 4.41, 4.41 s |
+| The passes over storage that it takes | 3.30, 3.30, 3.25 | 4.44, 4.50, 4.58 |
+| A planned move stands still | 3.38, 3.43, 3.92 s | 3.70, 4.10, 3.39 s |
+| A later round of ten files | 0.07, 0.07, 0.07 core-s | 0.10, 0.09, 0.08 core-s |
+| The memory in the last of those rounds | 139, 155, 140 MB | 166, 163, 146 MB |
+| A small file is read | 4.37, 5.75, 4.34 µs | 4.37, 4.82, 4.40 µs |
+| `stat` outside the directory | 1.54, 1.63, 1.53 µs | 1.59, 1.61, 1.56 µs |
+
+The cut was 19% slower in its worst pair, and the move 20%, but each was faster in another. A later round took 14 to 43% more processor time, and 4 to 19% more memory.
+These jobs are no batch scripts, so they do not show the look at a script's descriptors in each cut.
+
 Messages were timed in the same way at `0dd8ccb0`, after the carrier's fixes, with `messages.py node site --repeats 1 --no-stock`.
 
 | What | `1d6c495b` | `0dd8ccb0` |
