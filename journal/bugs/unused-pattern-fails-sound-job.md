@@ -17,4 +17,4 @@ Found by: a model testing the newest fixes
 
 **Fix.** A shell's pattern that stands only in functions and branches counts if the job used a match, or looked in vain for the pattern itself. It also counts if no other pattern explains why a shell listed the folder.
 
-**Options.** Asking for such a trace from every pattern would miss each loop under `nullglob` over a folder that was empty. That is now missed only in a function or branch, and beside another pattern for the same folder.
+**Options.** Asking for such a trace from every pattern would miss each loop under `nullglob` over a folder that was empty. The first form still missed [loops and arrays in branches](pattern-in-branch-misses-your-file.md).

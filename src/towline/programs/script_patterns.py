@@ -31,6 +31,7 @@ _LIST = re.compile(r"(?:\w+\+?=|\bset +\w+ *= *|\bforeach +\w+ *)\(")
 _TOKEN = re.compile(r"\$\(|[;&|()`\n]|[ \t]+|(?:\$\{[^{}\n]*\}|\$(?!\()|[^\s;&|()`$])+")
 _BEFORE_A_COMMAND = re.compile(r"if|then|elif|else|while|until|do|time|command|builtin|exec|nice|[{!]|\w+=.*")
 _IDLE_COMMANDS = {"rm", "rmdir", "du", "chmod", "chgrp", "chown", "echo", "case", "let", "expr", "@"}
+_TAKE_ONLY_NAMES = {"for", "foreach", "select", ":", "set", "printf", "basename", "dirname", "ln"}  # ":" is an array
 _LISTERS_PATH = re.compile(r"(?<![\w/.])(?:command +|(?:/usr)?/bin/)(?=(?:ls|find)\b)")
 # What these find only shows in the job's output, is tidied away, or is narrowed to the job's own.
 _IDLE_LISTING = re.compile(
@@ -85,7 +86,7 @@ class Glob(NamedTuple):
     lister: Lister
     may_be_elsewhere: bool = False  # its path begins with something unknown, or a `cd` may have changed its start
     is_for_folders: bool = False  # its path goes on
-    may_not_run: bool = False  # it stands only in functions and branches
+    may_not_run: bool = False  # it stands only in functions and branches, and its command would look at the files
     is_counted: bool = False  # the script computes with the number of its names
     is_in_count: bool = False  # it takes that number, if only to print it
 
@@ -128,9 +129,7 @@ class ScriptPatterns:
         whole = _IDLE_LISTING.sub(r"\1:", _LISTERS_PATH.sub("", whole))
         moves, sure = bool(_MOVE.search(whole)), _names_that_surely_run(whole)
         self.globs = {
-            glob._replace(
-                may_not_run=glob.lister == "shell" and glob.name not in sure, wildcard=_for_fnmatch(glob.name)
-            )
+            glob._replace(may_not_run=glob.may_not_run and glob.name not in sure, wildcard=_for_fnmatch(glob.name))
             for at, code in enumerate(whole.split("\0"))
             for glob in _shells_globs(code, is_unsure=moves and bool(at or _FUNCTION.search(code)))
         }
@@ -243,7 +242,8 @@ def _shells_globs(code: str, *, is_unsure: bool) -> Iterator[Glob]:
             uses = [(f"{search[1].rstrip('/')}/{search[2].translate(_UNMASKED)}", "program", False)]
         for word, lister, is_counted in uses:
             for glob in _globs_of(word, lister, shell.place, shell.is_unsure):
-                yield glob._replace(is_counted=is_counted, is_in_count=command == "\4")
+                leaves_trace = lister == "shell" and command not in _TAKE_ONLY_NAMES
+                yield glob._replace(is_counted=is_counted, is_in_count=command == "\4", may_not_run=leaves_trace)
 
 
 def _globs_of(word: str, lister: Lister, place: str, is_unsure: bool) -> Iterator[Glob]:
