@@ -30,7 +30,7 @@ def inputs(tmp_path):
 
 
 def test_files_that_no_checkpoint_has_are_shown_and_marked(lab, submit, inputs, tmp_path):
-    job = submit(6, ["./job.sh"], "--checkpoint-every", "1h", "--name", "gyre", "--array", "7")
+    job = submit(6, ["./job.sh"], "--checkpoint-every", "1h", "--name", "gyre", "--array", "7", "--site", "kestrel")
     wait_until(lambda: "log" in listing(lab, "gyre:7"), what="the log")
     counted = {name: file["counted"] for name, file in listing(lab, job.id).items()}
     assert counted == {"history": False, "job.sh": True, "linked": True, "log": False}
