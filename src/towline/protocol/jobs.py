@@ -152,6 +152,8 @@ class JobSpec(Record):
     input_from: list[InputFrom] = []
     branchings: list[Branching] = []  # that lead to this job, oldest first. A script's later legs keep them
     deliveries: list[Delivery] = []
+    # The coordinator adds those of the jobs whose files it has, a few for each site. It may read files there.
+    inherited_deliveries: list[Delivery] | msgspec.UnsetType = msgspec.UNSET
     datasets: list[DatasetUse] = []
     submitted_inputs: Digest | None = None  # set once `needs` are met, when `inputs` gains the files that it takes
     # The coordinator sets these three for a rerun. See `coordinator/state/legs.py`.
