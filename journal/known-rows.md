@@ -179,7 +179,7 @@ Those that already had a file of their own are not repeated. The [other leads](l
 | Its link leads an empty datagram, or a call, to another socket. | [proxy-follows-fenced-jobs-link](bugs/proxy-follows-fenced-jobs-link.md) | Not tried. It would read and change nothing, but the [manual](../docs/security.md#privacy-between-users) says that no link is followed into a hidden place. |
 | A user keeps another's job from updating a delivered file. | [user-replaces-anothers-delivered-file](bugs/user-replaces-anothers-delivered-file.md) | Not tried. The job waits until the file is moved, and nothing is lost. |
 | `SLURM_OPEN_MODE` stays behind. | [append-mode-does-not-reach-srun](bugs/append-mode-does-not-reach-srun.md) | Fixed: [shells-open-mode-does-not-reach-srun](bugs/shells-open-mode-does-not-reach-srun.md). |
-| `apply` misses a branch whose parent has been removed. | [apply-removes-site-with-delivered-files](bugs/apply-removes-site-with-delivered-files.md) | Open, with a test: [apply-misses-branch-of-removed-job](bugs/apply-misses-branch-of-removed-job.md). |
+| `apply` misses a branch whose parent has been removed. | [apply-removes-site-with-delivered-files](bugs/apply-removes-site-with-delivered-files.md) | Fixed: [apply-misses-branch-of-removed-job](bugs/apply-misses-branch-of-removed-job.md). |
 | A follower builds the path of a folder of `--writes`. | [follower-lacks-writes-named-by-variable](bugs/follower-lacks-writes-named-by-variable.md) | Open, with a test: [follower-misses-writes-by-built-path](bugs/follower-misses-writes-by-built-path.md). |
 | Members' `singleton` jobs miss each other's changes there. | [singleton-lets-members-jobs-overlap](bugs/singleton-lets-members-jobs-overlap.md) | Open, with a test: [members-singletons-miss-each-others-writes](bugs/members-singletons-miss-each-others-writes.md). |
 | A removal is dated by its job's end. | [merging-followed-jobs](merging-followed-jobs.md) | Fixed: [follower-lacks-file-that-you-wrote-after-its-removal](bugs/follower-lacks-file-that-you-wrote-after-its-removal.md). |

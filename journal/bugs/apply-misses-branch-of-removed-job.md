@@ -1,19 +1,13 @@
 # `apply` takes out a site whose delivered files a branch still needs, if the branch's parent has been removed
 
-**Open.** `tests/known_issues/test_delivered_files.py` shows it.
+Found by a model that tried what the journal called left over, in the simulation.
 
-Kind: failure
-Rank: 3
-Area: Operations
-Promise: `docs/adding-sites.md`, taking a site out saves its jobs (AS6)
-Trigger: A job delivers to a site, is branched, ends and is removed. The site is taken out while the branch runs.
-Expected: `apply` refuses, and names the branch.
-Got: The coordinator names no job that needs the site. By reading, the branch then cannot read its parent's delivered files, and it is so for a follower too. The files stay at the site.
-Cause: `StoreCheck._delivering_to` in `coordinator/state/store_check.py` finds readers through [the records of those that delivered](apply-removes-site-with-delivered-files.md).
-Repeats: every time
-Control: Before the removal the branch is named.
-Avoid: Remove a job that delivers only after its branches and followers have ended.
-Made by: no fix
-Found by: a model that tried what the journal called left over
+**How it showed.** A job delivered to a site, was branched, ended and was removed. The coordinator then named no job that needed the site, though the branch still ran. So it was with a follower.
 
-It was shown in the simulation only. No fix was tried: the branch would have to record its parent's sites.
+**Cause.** `StoreCheck` found readers only through [the records of those that delivered](apply-removes-site-with-delivered-files.md).
+
+**Fix.** A branch, and a job whose dependencies are met, records the destinations of the jobs whose files it has, and those that they have recorded (`JobSpec.inherited_deliveries`). The check reads those too. The field is left out of a spec that has none, and of the comparison under a key.
+
+**Cost.** Up to eight destinations for each site in such a job's spec. That is exact for taking a site out. If a removed array had more, and only a later one lies below a root that is given up, that is missed. So are the removed givers of jobs that an earlier release had started.
+
+**Test.** `test_it_is_needed_by_the_branch_of_a_removed_job_that_delivered_there` and the next, in `tests/coordinator/test_store_check.py`.

@@ -10,7 +10,7 @@ Ended jobs do not hold a site: their delivered files are in the user's keeping, 
 
 **Cost.** A job holds the site even if it has delivered nothing yet.
 
-**Not covered, by reading.** A branch whose parent has been removed, since no record then names the site. And if a site is declared gone for good, or
+**Not covered, by reading.** If a site is declared gone for good, or
 taken out by hand, a job that reads such a file waits as it does for a site that is out of reach.
 
 **Test.** The last in `tests/coordinator/test_store_check.py`. The case ended by fetching with the refused edit still in its `deployment.toml`, so it was rerun with the edit undone, as the refusal says.

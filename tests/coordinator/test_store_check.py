@@ -3,7 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
+from tests.coordinator.test_branches import OWNER, request_for
 from tests.coordinator.test_deliveries import DeliveringScene
+from tests.simulation.users import WATCH_S
 from tests.support.scene import Scene
 from towline.coordinator.state.dependencies import Dependencies
 from towline.protocol import api
@@ -79,6 +81,38 @@ def test_it_is_also_needed_until_the_jobs_that_follow_those_have_ended(monkeypat
         job = follower(scene, job, **taking(job))
         assert [scene.ask(api.CheckStores(leaving=[site])).delivering for site in "ab"] == [[job], []]
         scene.until_shown(job, "completed")
+    assert not scene.ask(api.CheckStores(leaving=["a"])).delivering
+
+
+def remove(scene, job):
+    scene.until(lambda: not scene.record(job).holds_slots)
+    scene.wait(2 * WATCH_S)  # until its user has seen the end
+    scene.removed.add(job)
+    scene.ask(api.Remove(ids=[job]), OWNER)
+
+
+def test_it_is_needed_by_the_branch_of_a_removed_job_that_delivered_there(monkeypatch):
+    scene = DeliveringScene(monkeypatch)
+    scene.until_checkpoints(parent := scene.submit(steps=1000), 1)
+    [branch] = scene.ask(request_for(scene, parent), OWNER)
+    scene.users[0].cancel(parent)
+    scene.until(lambda: scene.ask(api.CheckStores(leaving=["a"])).delivering == [branch])
+    remove(scene, parent)
+    assert [scene.ask(api.CheckStores(leaving=[site])).delivering for site in "ab"] == [[branch], []]
+
+
+@pytest.mark.parametrize("taking", [by_input_from, by_dependency])
+def test_and_by_the_followers_of_one(monkeypatch, taking):
+    scene = DeliveringScene(monkeypatch)
+    monkeypatch.setattr(
+        Dependencies, "_gather", lambda self, job, _: self._release(job, scene.users[0].specs[0].inputs)
+    )
+    scene.until_shown(giver := scene.submit(), "completed")
+    for _ in ("next", "last"):
+        scene.until_shown(job := follower(scene, giver, **taking(giver)), "running")
+        remove(scene, giver)
+        assert [scene.ask(api.CheckStores(leaving=[site])).delivering for site in "ab"] == [[job], []]
+        scene.until_shown(giver := job, "completed")
     assert not scene.ask(api.CheckStores(leaving=["a"])).delivering
 
 

@@ -6,12 +6,9 @@ import struct
 
 import pytest
 
-from tests.coordinator.test_branches import OWNER, request_for
-from tests.coordinator.test_deliveries import DeliveringScene
 from tests.known_issues.runner import known_issue
 from tests.known_issues.test_nodes import in_a_loop
 from tests.store.test_delivery import Site, dropped
-from towline.protocol import api
 from towline.store.api import StoreError
 from towline.store.tree import Directory, File
 
@@ -55,17 +52,3 @@ async def test_a_delivered_file_gets_the_default_acl_of_its_folder(tmp_path):
         pytest.skip("needs a file system with ACLs")
     await site.deliver([Directory(b"d"), File(b"d/a.nc", 0o640)])
     return "system.posix_acl_access" in os.listxattr(folder / "a.nc")
-
-
-@known_issue("apply-misses-branch-of-removed-job")
-def test_a_site_is_needed_by_the_branch_of_a_removed_job_that_delivered_there(monkeypatch):
-    scene = DeliveringScene(monkeypatch)
-    scene.until_checkpoints(parent := scene.submit(steps=1000), 1)
-    [branch] = scene.ask(request_for(scene, parent), OWNER)
-    scene.users[0].cancel(parent)
-    scene.until(lambda: scene.ask(api.CheckStores(leaving=["a"])).delivering == [branch])
-    scene.until(lambda: not scene.record(parent).holds_slots)
-    scene.removed.add(parent)
-    scene.ask(api.Remove(ids=[parent]), OWNER)
-    assert scene.status(branch).state in ("queued", "starting", "running")
-    return scene.ask(api.CheckStores(leaving=["a"])).delivering == [branch]

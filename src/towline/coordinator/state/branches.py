@@ -11,6 +11,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from towline.coordinator.state.context import Context
+from towline.coordinator.state.inherited_deliveries import inherited_by
 from towline.coordinator.state.machine.events import Branched
 from towline.coordinator.state.records import BranchPoint, Checkpoint, Job
 from towline.coordinator.state.tied_events import puts_tied_to
@@ -50,6 +51,7 @@ def specs_for(context: Context, parent: JobId, own: JobSpec, request: api.Branch
         line = [*own.branchings, Branching(parent=parent, name=f"{submission} {index}", files=member.files)]
         specs.append(replace(common, member=member.number, deliveries=member.deliveries, branchings=line))
         specs[-1].made = member.made or own.made
+        specs[-1].inherited_deliveries = inherited_by(specs[-1], [own])
     return specs
 
 

@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.followed import Givers, givers_of, has_settled, why_not_followed
+from towline.coordinator.state.inherited_deliveries import inherited_by, named_givers
 from towline.coordinator.state.instructions import GatherInputs, ReadAhead, Source
 from towline.coordinator.state.job_states import Ended
 from towline.coordinator.state.legs import needing, next_repeat, replaced_after
@@ -333,6 +334,8 @@ class Dependencies:
             spec = replace(spec, replaces_deliveries_of=replaced_after(context, spec))
         elif queue and queue.follows:
             queue = replace(queue, beside=beside, failed_beside=failed)
+        names = (name for name in named_givers(spec) if name in context.tables.jobs)
+        spec = replace(spec, inherited_deliveries=inherited_by(spec, (context.tables.specs[name] for name in names)))
         context.tables.specs.put(job.id, replace(spec, inputs=inputs, submitted_inputs=spec.inputs, queue=queue))
         context.garbage_marks += 1
         context.promise(job.id)

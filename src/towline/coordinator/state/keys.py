@@ -95,6 +95,7 @@ def _comparable(spec: JobSpec) -> JobSpec:
     # These follow from the software, and older clients do not send them.
     spec.built_with = spec.mpi_version = spec.neighbour_order = ""
     spec.former_content_ids, spec.first_script, spec.made = [], None, None
+    spec.inherited_deliveries = msgspec.UNSET
     spec.datasets = [replace(each, root="") for each in spec.datasets]
     if spec.queue:
         follows = {} if spec.needs_id else spec.queue.follows

@@ -3,10 +3,9 @@
 The records alone cannot tell, since a disk may have been emptied a moment ago. So the other sites are audited first.
 """
 
-from collections.abc import Iterator
-
 from towline.coordinator.state.admission import lies_below
 from towline.coordinator.state.context import Context
+from towline.coordinator.state.inherited_deliveries import deliveries_read_by, named_givers
 from towline.coordinator.state.records import Job
 from towline.coordinator.state.replication import Replication
 from towline.coordinator.state.retention import counted_roots
@@ -16,16 +15,9 @@ from towline.protocol.base import Digest, JobId, Refusal
 from towline.protocol.delivery import roots_for
 from towline.protocol.deployment import USER_FIELD
 from towline.protocol.identity import Identity
-from towline.protocol.jobs import Delivery, JobSpec
+from towline.protocol.jobs import Delivery
 
 _MOST_NAMED = 10
-
-
-def _givers(spec: JobSpec) -> Iterator[JobId]:
-    """The jobs whose files it gets. The rest of its `needs` only have to end first."""
-    yield from (name for taken in spec.input_from for name in taken.jobs)
-    yield from spec.queue.follows if spec.queue else ()
-    yield from (each.parent for each in spec.branchings)
 
 
 class StoreCheck:
@@ -58,10 +50,13 @@ class StoreCheck:
         tables = self._context.tables
         jobs = sorted(tables.jobs.values(), key=lambda job: int(job.id)) if request.leaving or request.roots else []
         readers = {
-            job.id for job in jobs for each in tables.specs[job.id].deliveries if self._is_cut_off(job, each, request)
+            job.id
+            for job in jobs
+            for each in deliveries_read_by(tables.specs[job.id])
+            if self._is_cut_off(job, each, request)
         }
         for job in jobs:
-            if not readers.isdisjoint(_givers(tables.specs[job.id])):
+            if not readers.isdisjoint(named_givers(tables.specs[job.id])):
                 readers.add(job.id)
         unended = (job.id for job in jobs if job.outcome is None or job.awaits_delivery(tables.specs[job.id]))
         return [name for name in unended if name in readers][:_MOST_NAMED]
