@@ -93,3 +93,23 @@ def test_a_root_is_given_up_unless_it_lies_below_one_that_is_left(change, roots,
     change.before.sites["a"].deliver_roots, change.after.sites["a"].deliver_roots = ["/old/{user}"], roots
     assert change.narrowed_roots == ({"a": roots} if is_narrowed else {})
     assert not problem(change) and ("deliver_roots" in problem(change, is_upgrade=True)) == is_narrowed
+
+
+def test_the_sites_lose_each_other_if_a_coordinators_site_stops_dialling_out(change):
+    for name, is_parted in (("d", False), ("a", True)):
+        for gateway in change.before.sites[name].gateways:
+            gateway.public = None
+        assert change.parts_sites == is_parted
+
+
+def test_coordinators_keep_their_places_and_get_no_more(change):
+    listed = change.after.coordinators
+    (fourth := copy.copy(listed[0])).site = "d"
+    listed.append(fourth)
+    assert "3 coordinators cannot become 4" in problem(change)
+    del listed[0]
+    assert "back in their order" in problem(change)
+    listed.insert(0, listed.pop())
+    assert not problem(change)  # d replaces a
+    listed[:] = reversed(change.before.coordinators)
+    assert "back in their order" in problem(change)

@@ -146,3 +146,12 @@ async def test_a_pbs_queues_limits(tmp_path):
     env = {**os.environ, "PATH": str(tmp_path)}
     assert await pbs_limits.read_limits(env, None) == pbs_limits.Limits("workq", 128, 3, 2, 43200, 10, 0, False)
     assert (await pbs_limits.read_limits(env, "serial")).cores_per_node == 8
+
+
+@pytest.mark.parametrize(("directory", "said"), [("home", "has the authority's key"), ("new", "without its data")])
+def test_a_site_that_has_run_from_the_admins_home_is_told_to_move_out(home, tmp_path, directory, said):
+    (store := home.resolve(home.deployment.sites["kestrel"].stores[0].path)).mkdir(parents=True)
+    (store / "index.sqlite").touch()
+    with pytest.raises(Refusal, match=f"{said}.*towline export kestrel DIR"):
+        add_site("kestrel", Account(directory=str(tmp_path / directory)), home=home.path, pilot_wait_s=0)
+    assert not (tmp_path / directory / "releases").exists()

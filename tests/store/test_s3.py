@@ -5,6 +5,7 @@ import shutil
 import threading
 
 import boto3
+import msgspec
 import pytest
 from botocore.awsrequest import AWSResponse
 from moto.s3.models import s3_backends
@@ -13,6 +14,9 @@ from urllib3 import HTTPResponse
 
 from tests.store.steps import assert_readable, keeping, write
 from tests.support.stores import Stores
+from towline import deploy
+from towline.admin import at_site, requests
+from towline.host.home import Home
 from towline.host.tasks import Tasks
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import Stored
@@ -271,3 +275,22 @@ async def test_a_chunk_that_is_claimed_afresh_is_read_from_the_bucket(endpoint, 
         assert await store.claim([digest_of(b"output")], None, 0.0, afresh=afresh)
         assert ("GET" in methods) == afresh
     await store.close()
+
+
+def test_apply_refuses_a_new_bucket_that_cannot_be_listed(endpoint, tmp_path, monkeypatch):
+    def inspect(url):
+        store.s3_url, store.s3_endpoint = url, endpoint
+        files = {home.file.name: msgspec.toml.encode(home.deployment)}
+        at_site._Site("a").answer(requests.Inspect(hosts=[], files=files))
+
+    deploy.initialise(home := Home(tmp_path / "home"), [deploy.SitePlan("a", "local", "127.0.0.1")])
+    monkeypatch.setenv("TOWLINE_HOME", str(home.path))
+    monkeypatch.setattr(at_site.inspecting, "_any_listens", lambda _: False)
+    bucket = boto3.resource("s3", endpoint_url=endpoint).create_bucket(Bucket="pool")
+    store = home.deployment.sites["a"].stores[0]
+    inspect("s3://pool/towline")
+    assert not list(bucket.objects.all())
+    with pytest.raises(Refusal, match=r"s3://polo/towline.*NoSuchBucket.*Nothing has been changed"):
+        inspect("s3://polo/towline")
+    home.save(home.deployment)
+    inspect("s3://polo/towline")  # a bucket that is in use does not hold up other edits

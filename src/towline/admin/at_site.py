@@ -121,8 +121,12 @@ class _Site:
             is_stopped_for_upgrade=is_stopped,
             has_new_keys=any(file.exists() and file.read_bytes() != data for file, data in keys.items()),
         )
-        if (running := inspecting.running_file(home, self.name)) and self.name in running[1].sites:
-            before, after = running[1], msgspec.toml.decode(request.files[home.file.name], type=Deployment)
+        running = inspecting.running_file(home, self.name)
+        after = msgspec.toml.decode(request.files[home.file.name], type=Deployment)
+        if problem := inspecting.unusable_bucket(self.name, running[1] if running else None, after):
+            raise Refusal(f"{problem}. Nothing has been changed")
+        if running and self.name in running[1].sites:
+            before = running[1]
             if obstacle := next(inspecting.obstacles(home, self.name, before, after), None):
                 raise Refusal(f"{obstacle}. Nothing has been changed")
             given_up = inspecting.stores_given_up(home, self.name, before, after)

@@ -88,7 +88,14 @@ class Change:
                 *((name, site.via) for name, site in staying.items()),
             }
 
-        return not doors(self.before) <= doors(self.after)
+        def is_opened(name: str) -> bool:
+            """Sites with the new file dial a gateway's `public`, and no longer use the connections that it offers."""
+            pairs = zip(self.before.sites[name].gateways, self.after.sites[name].gateways, strict=False)
+            return any(new.public and not old.public for old, new in pairs)
+
+        restarting_last = coordinating_sites(self.before) & self.after.sites.keys()
+        is_shared = len(self.before.sites.keys() & self.after.sites.keys()) > 1
+        return not doors(self.before) <= doors(self.after) or (is_shared and any(map(is_opened, restarting_last)))
 
     @property
     def to_vacate(self) -> list[str]:
@@ -115,6 +122,17 @@ class Change:
                 "no job survives a change between one coordinator and several: undo it. To retire the site of one of "
                 "three, first move its coordinator to another site. To give up all jobs, make the change by hand, as "
                 "operations.md says"
+            )
+        elif len(new) > len(old):
+            yield (
+                f"{len(old)} coordinators cannot become {len(new)} while they run, since they admit only replicas that "
+                "they know: undo it. To give a site a coordinator, move one there"
+            )
+        places = {_disk_of(each): index for index, each in enumerate(old)}
+        if any(places.get(_disk_of(each), index) != index for index, each in enumerate(new)):
+            yield (
+                "a coordinator is known by its place in `coordinators`, so those that stay must keep theirs: put them "
+                "back in their order. One that replaces another takes that one's place"
             )
         if is_upgrade and (names := ", ".join(sorted({*losing, *retired}))):
             yield (

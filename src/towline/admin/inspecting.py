@@ -19,6 +19,7 @@ from towline.host.turns import Turns
 from towline.net import sockets
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import Deployment, StoreConfig
+from towline.protocol.identity import Identity
 from towline.store.server.index import INDEX_FILE
 
 _SSH_WITHIN_S = _DISK_WITHIN_S = 30.0
@@ -57,6 +58,23 @@ def obstacles(home: Home, site: str, before: Deployment, after: Deployment) -> I
         nearest = next(filter(os.path.lexists, (folder := home.resolve(store.path), *folder.parents)))
         if store not in _stores(before, site) and not (nearest.is_dir() and os.access(nearest, os.W_OK)):
             yield f"a store cannot be kept in {folder}, since {nearest} is not a folder that this account can write"
+
+
+def unusable_bucket(site: str, before: Deployment | None, after: Deployment) -> str:
+    """Says which new bucket cannot be listed, if any. Its server would start and answer, but could store nothing."""
+    known = {(each.s3_url, each.s3_endpoint) for each in _stores(before, site)} if before else set()
+    for index, store in enumerate(_stores(after, site)):
+        if not store.s3_url or (store.s3_url, store.s3_endpoint) in known:
+            continue
+        from towline.store.server.s3 import S3Blobs  # boto3 is slow to import
+
+        try:
+            S3Blobs(store.s3_url, store.s3_endpoint, str(Identity("store", str(index), site))).owner("")
+        except OSError as error:
+            # Another host may have keys and routes that this one lacks.
+            if "NoSuchBucket" in str(error) or (sockets.is_local(store.address) and not is_in_batch(after, site)):
+                return f"a store cannot be kept in {store.s3_url}: {error.strerror}"
+    return ""
 
 
 def failed_store(home: Home, site: str, before: Deployment, after: Deployment) -> str:

@@ -31,6 +31,8 @@ _LOOK = """
 cd && echo && echo towline-finds home "$PWD"
 echo towline-finds machine "$(uname -sm)"
 [ ! -e {authority} ] || echo towline-finds authority "$(sha256sum <{authority})"
+[ ! -e {authority_key} ] || echo towline-finds admin yes
+[ ! -e {file} ] || echo towline-finds file yes
 [ ! -x {link}/bin/python ] || echo towline-finds installed "$(readlink {link})"
 for python in {pythons}; do "$python" -I -c {describe} 2>/dev/null && break; done
 true
@@ -47,6 +49,7 @@ def install(home: Home, site: str, account: Account, login: Login, tell: Callabl
     ours = hashlib.sha256(home.authority.read_bytes()).hexdigest() if home.authority.exists() else None
     if "authority" in found and found["authority"].split()[0] != ours:
         raise Refusal(f"{site_home} at {site} holds another deployment: name another directory with --dir")
+    _require_own_home(home, site, site_home, found)
     folder = site_home / "releases" / found.get("installed", f"{name}.{secrets.token_hex(3)}")
     python, steps = quote(f"{folder}/bin/python"), ["set -e", f"cd {quote(str(folder))}"]
     if "installed" not in found:
@@ -70,6 +73,32 @@ def install(home: Home, site: str, account: Account, login: Login, tell: Callabl
     return folder
 
 
+def _require_own_home(home: Home, site: str, site_home: PurePosixPath, found: dict[str, str]) -> None:
+    """A site may have run from the admin's home. It cannot be taken over there, and must not start anew elsewhere."""
+    remedy = (
+        f"To give {site} a home of its own, run `towline down` there and `towline export {site} DIR`, move the folder "
+        f"of each `path` of its daemons (by default state/{site}, and state/coordinator if it has one) to the same "
+        "place in DIR, and run `towline up` with TOWLINE_HOME=DIR. Do so for each site that has run there. Then run "
+        f"`towline add-site {site}` with --dir DIR"
+    )
+    if "admin" in found:
+        raise Refusal(f"{site_home} has the authority's key, which a site that `apply` changes must not hold. {remedy}")
+    if "file" not in found and (folders := _data_in(home, site)):
+        raise Refusal(
+            f"{site} has run from {home.path}, and would start in {site_home} without its data in {', '.join(folders)}."
+            f" {remedy}. If that data is not needed, remove those folders instead"
+        )
+
+
+def _data_in(home: Home, site: str) -> list[str]:
+    """The site's folders in use whose paths would mean another place in another home."""
+    if not home.file.exists() or site not in home.deployment.sites:
+        return []
+    paths = [each.path for each in home.deployment.coordinators if each.site == site]
+    paths += [each.path for each in home.deployment.sites[site].stores]
+    return [path for path in paths if not path.startswith(("/", "~")) and any(home.resolve(path).glob("*"))]
+
+
 def _look(account: Account, login: Login, directory: str, name: str) -> dict[str, str]:
     if chosen := account.python:
         pythons = ["./" + chosen[2:] if chosen.startswith("~/") else chosen]
@@ -78,6 +107,8 @@ def _look(account: Account, login: Login, directory: str, name: str) -> dict[str
     directory = directory if directory.startswith("/") else f"./{directory}"
     script = _LOOK.format(
         authority=quote(f"{directory}/credentials/authority.crt"),
+        authority_key=quote(f"{directory}/credentials/authority.key"),
+        file=quote(f"{directory}/deployment.toml"),
         link=quote(f"{directory}/releases/{name}"),
         pythons=join(pythons),
         describe=quote(_DESCRIBE_PYTHON),
