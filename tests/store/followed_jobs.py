@@ -38,7 +38,8 @@ class Queue:
         if after or submitter:
             own = self._left_by(submitter) if submitter else Tracked(inputs, run.submitted_ns, run.received)
             for giver in (*after, *beside):
-                tries = {job: self._left_by(self.jobs[job - 1]) for job in giver.run.earlier_tries}
+                earlier = (job for jobs in self._left_by(giver).lineage.tries.values() for job in jobs)
+                tries = {job: self._left_by(self.jobs[job - 1]) for job in earlier}
                 self._finish(Merge(own, self._left_by(giver), giver.run, is_named=giver in after, tries=tries).run())
             own.forget_oldest({each.run.job for each in (submitter, *after) if each})
             inputs = trees.decode_tree(trees.encode_tree(own.to_inputs()))

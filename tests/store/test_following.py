@@ -364,3 +364,20 @@ def test_a_late_side_job_does_not_undo_a_later_leg(queue, is_passed_on):
     slow = queue.submit(("rewrite", "d/a", "packed1"), submitter=one)
     three = queue.submit(submitter=two, beside=[quick] * is_passed_on)
     assert queue.submit(submitter=three, beside=[quick, slow]).read("d/a") == ["packed2"]
+
+
+@pytest.mark.parametrize("is_edited", [False, True])
+def test_a_fetched_first_trys_file_gives_way_to_the_reruns_next_leg(queue, is_edited):
+    start, first = queue.plain_of(queue.submit().inputs), queue.submit(bad := ("rewrite", "d/a", "half"))
+    queue.bring_back(first, bad)
+    if is_edited:
+        queue.directory.rewrite("d/a", "the user's")
+    fetched, queue.directory = queue.directory, start
+    again = queue.submit(("rewrite", "d/a", "one"), earlier_tries=[first.run.job])
+    leg = queue.submit(("rewrite", "d/a", "two"), submitter=again)
+    queue.directory = fetched
+    if is_edited:
+        with pytest.raises(Refusal, match="nothing shows"):
+            queue.submit(after=[leg])
+    else:
+        assert queue.submit(after=[leg]).read("d/a") == ["two"]

@@ -115,7 +115,7 @@ async def _follow(store: StoreClient, order: GatherInputs, content: StoredConten
         some = jobs[start : start + _OUTPUTS_AHEAD]
         others = await together(_read_followed(store, each, own.files.directory) for each in some)
         for job, other in zip(some, others, strict=True):
-            earlier = [each for each in job.tries if each.run.job in fetched_tries(own, job.run)]
+            earlier = [each for each in job.tries if each.run.job in fetched_tries(own, other)]
             if not all(job.earlier_points):  # only their own files show in which they have lines
                 earlier += (each for each in jobs if each.run.job in job.run.parents)
             tries = {each.run.job: await _read_followed(store, each, own.files.directory) for each in earlier}

@@ -120,7 +120,7 @@ class Merge:
         """Changes only `own`. A giver that nobody has named stops no job: in a clash, `own` keeps what it has.
 
         `followed` are all the jobs that `own` is being merged with. `tries` are what some of the giver's earlier
-        tries and ancestors have left: at least those of `fetched_tries` that it is a rerun of, if they are stored.
+        tries and ancestors have left: those of `fetched_tries` that it or a recent leg before it repeats, if stored.
         """
         self._followed, self._tries = followed, tries or {}
         self._own, self._other, self._giver, self._is_named = own, other, giver, is_named
@@ -301,7 +301,7 @@ class Merge:
         if theirs.first == write.job and had.has(write.job):  # a plain fetch has left only this removal undone
             return True
         may_be_a_jobs = theirs.first != write.job and (had.has(theirs.first) or any(had.doubts(theirs.first)))
-        if may_be_a_jobs or has_had_a_try or theirs.is_log:
+        if may_be_a_jobs or has_had_a_try or theirs.is_log or self._is_from_earlier_legs_try(path, users):
             return False
         if users.mtime_ns < theirs.since_ns:
             is_in_doubt = write.at_ns <= self._own.lineage.submitted_ns
@@ -312,6 +312,14 @@ class Merge:
         if not is_in_doubt or (yield from _are_equal(users, there)) or (yield from _are_equal(users, theirs.base)):
             return False
         raise self._in_doubt(path, write, doubt)
+
+    def _is_from_earlier_legs_try(self, path: bytes, users: Named) -> bool:
+        """Whether it is what a fetched try has written, in whose place a leg before the giver has run."""
+        had, tries = self._ours.at(path), self._tries.keys() - {*self._giver.earlier_tries}
+        left = (
+            self._tries[job].at(path) for job in tries if had.has_fetched(job) and self._may_have_written(job, path)
+        )
+        return look_of(users) in map(look_of, left)
 
     def _is_edited_input(self, path: bytes, theirs: History, news: list[Write]) -> bool:
         """For a file that has changed here since the writers' submission: whether only the user can have done that."""
@@ -537,10 +545,10 @@ class Merge:
         return shown(path.removeprefix(self._own.files.directory + b"/"))
 
 
-def fetched_tries(own: Tracked, giver: Run) -> list[int]:
-    """The giver's earlier tries that the user's directory has had. No history tells which files they wrote."""
+def fetched_tries(own: Tracked, other: Tracked) -> list[int]:
+    """Earlier tries of the other's jobs that the user's directory has had. No history tells which files they wrote."""
     had = _Had(set(), own.lineage.received, [], [])
-    return list(filter(had.has_fetched, giver.earlier_tries))
+    return [job for tries in other.lineage.tries.values() for job in tries if had.has_fetched(job)]
 
 
 def folders_lacked(own: Tracked, other: Tracked) -> list[bytes]:

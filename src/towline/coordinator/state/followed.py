@@ -4,7 +4,7 @@
 - A job that ended while it waited has had nothing. The jobs that it followed take its place, if they have ended.
 - A job that another has submitted also gets those of its side jobs that have ended. These are the jobs that its
   submitter or an earlier leg has submitted, and that have submitted none, other than the members of its own array.
-  Each leg passes the side jobs that have yet to end on to the next, in `QueueJob.beside`, so no chain is ever walked.
+  Each leg passes the side jobs that have yet to end on to the next, in `QueueJob.beside`, so no leg walks its chain.
   Only legs that an earlier release has started are, since they have passed on none.
 - A side job's newest rerun takes its place. So each leg also passes on those that have failed.
 """
@@ -12,6 +12,7 @@
 import os
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from itertools import islice
 from pathlib import PurePath
 
 from msgspec.structs import replace
@@ -29,6 +30,8 @@ from towline.protocol.queue_calls import MOST_CALLS
 from towline.protocol.steps import numbers_in
 from towline.protocol.stops import was_not_needed
 from towline.store.tree_history import Run
+
+_MOST_LEGS_BACK = 100  # in which a user's job looks for reruns, whose first tries' files it may have
 
 
 @dataclass
@@ -174,10 +177,20 @@ def newest_tries(context: Context, names: list[JobId]) -> list[Job]:
 
 def _followed(context: Context, replication: Replication, job: Job, taker: JobSpec, is_named: bool = True) -> Followed:
     followed = _one_try(context, replication, job, taker, is_named)
-    earlier = (each for each in map(context.tables.jobs.get, job.rerun_of) if each and isinstance(each.state, Ended))
+    is_users = is_named and not (taker.queue and taker.queue.submitter)  # only then has it files that were fetched
+    legs = islice(_legs_up_to(context, job), _MOST_LEGS_BACK if is_users else 1)
+    names = dict.fromkeys(name for leg in legs for name in leg.rerun_of)
+    earlier = (each for each in map(context.tables.jobs.get, names) if each and isinstance(each.state, Ended))
     tries = (_one_try(context, replication, each, taker, is_named) for each in earlier)
     followed.tries = tuple(each for each in tries if not replication.is_lost((each.result or each.inputs).root))
     return followed
+
+
+def _legs_up_to(context: Context, job: Job | None) -> Iterator[Job]:
+    """The last comes first."""
+    while job:
+        yield job
+        job = context.tables.jobs.get(name) if (name := submitter_of(context, job.id)) else None
 
 
 def _one_try(context: Context, replication: Replication, job: Job, taker: JobSpec, is_named: bool) -> Followed:

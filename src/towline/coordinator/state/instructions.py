@@ -94,7 +94,7 @@ class Followed:
     first: Stored | None = None  # see `Tracked.after`. It has no sites if that job is removed
     branch_point: Stored | None = None  # the checkpoint that it was branched from
     earlier_points: tuple[Stored | None, ...] = ()  # those of the branches that it stems from, if they are still stored
-    tries: "tuple[Followed, ...]" = ()  # the jobs that it is a rerun of, if their files are still stored
+    tries: "tuple[Followed, ...]" = ()  # those that it or a leg before it is a rerun of, if still stored
 
 
 @dataclass(slots=True)
