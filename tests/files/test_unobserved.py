@@ -16,6 +16,7 @@ import pytest
 
 from tests.support.lab import wait_until
 from tests.support.rig import Rig
+from towline.host.raw_calls import raw_calls
 from towline.pilot.contracts import CannotCut
 from towline.pilot.files.tracing import filters, guard, tracer, unwatched
 from towline.pilot.files.tracing.glibc_calls import SYSTEMS_LOADER
@@ -414,6 +415,16 @@ async def test_a_dynamically_linked_go_program_gets_the_jobs_signals_and_its_own
     for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT):
         os.kill(pid, number)
     assert await a("(open('go', 'w').close(), tool.wait(60))[1]") == 0
+
+
+@pytest.mark.skipif(not shutil.which("go"), reason="needs Go")
+async def test_one_that_is_built_as_pie_is_exempt_and_gets_its_own_signals(job, tmp_path):
+    env, path = {"PATH": os.environ["PATH"], "HOME": str(tmp_path), "CGO_ENABLED": "0"}, tmp_path / "linked"
+    source = Path(__file__).parent / "programs/linked.go"
+    subprocess.run(["go", "build", "-buildmode=pie", "-o", path, source], env=env, check=True)
+    assert not raw_calls(path)
+    (a,) = await job.start(1)
+    assert await a("subprocess.call([path, 'by itself'], timeout=60)", path=str(path)) == 0
 
 
 async def test_a_static_parent_sees_the_signal_that_it_sent(job):

@@ -29,7 +29,7 @@ _TRANSLATED = (
 MARK = SHIM_MARK  # code that passes it means to ask the kernel itself
 # The second is only in a sanitizer's runtime, which uses its ids only for itself.
 _SIGNS_OF_EXEMPTION = (MARK.to_bytes(8, "little"), b"SanitizerTool\0")
-_SIGN_OF_GO = b"\0.gopclntab\0"
+_SIGNS_OF_GO = (b"\0.gopclntab\0", b"\0.data.rel.ro.gopclntab\0")  # the second in a PIE
 
 
 def raw_calls(path: Path | str) -> frozenset["InlineCall"]:
@@ -49,7 +49,7 @@ def _read(path: str, version: tuple[int, ...]) -> frozenset["InlineCall"]:
     with open(path, "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as data:
         if all(data.find(b"\x0f\x05", code.start, code.stop) < 0 for code in code_of(data)):
             return frozenset()
-        if not linkage.is_library and data.find(_SIGN_OF_GO) >= 0:
+        if not linkage.is_library and any(data.find(sign) >= 0 for sign in _SIGNS_OF_GO):
             return frozenset()
         from towline.host.inline_calls import inline_calls  # only here, since the decoder takes 40 ms to import
 

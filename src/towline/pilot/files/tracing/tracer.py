@@ -23,6 +23,7 @@ from typing import TypeVar
 
 from towline.host.clock import now_s
 from towline.host.descriptors import pidfd_open
+from towline.host.elf import read_linkage
 from towline.pilot.files.errors import Unaimed, Unmapped
 from towline.pilot.files.tracing import raw_ids, shown_paths, traced_signals
 from towline.pilot.files.tracing.brought_starts import BroughtStart, program_of
@@ -525,9 +526,17 @@ def _is_shims(arguments: Sequence[int]) -> bool:
 
 
 def _bypasses_shim(thread: int, registers: _Registers) -> bool:
-    """Whether the process has the shim, and its own code makes this call."""
+    """Whether the process sets its handlers through the shim, and its own code makes this call."""
     with contextlib.suppress(OSError):  # it has been killed
-        return procfs.loads_shim(thread) and part_at(thread, registers.rip) is None
+        return procfs.loads_shim(thread) and part_at(thread, registers.rip) is None and not _needs_no_library(thread)
+    return False
+
+
+def _needs_no_library(thread: int) -> bool:
+    """As Go's PIE without cgo. Its loader brings the shim, which it never calls."""
+    with contextlib.suppress(OSError, ValueError):
+        linkage = read_linkage(f"/proc/{thread}/exe")
+        return linkage.loader is not None and not linkage.needed
     return False
 
 
