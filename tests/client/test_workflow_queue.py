@@ -319,3 +319,13 @@ def test_the_side_jobs_that_a_leg_has_had_come_back_before_it(world):
     world.jobs_had_by = lambda job: ["1", "2", "4"] if job.id == "3" else ["1"]
     assert world("squeue -h -t all -j 3 -o %T") == "COMPLETED"
     assert world.returned == ["1", "2", "4", "3"]
+
+
+def test_a_side_jobs_return_leaves_what_later_jobs_may_have_delivered(world):
+    chains, replay = [], world.replay_changes
+    world.replay_changes = lambda *args, **options: chains.append(options["chain"]) or replay(*args)
+    world.add("completed")
+    world.add("completed").call = SimpleNamespace(submitter="1")
+    world.queue._adopt = list
+    assert world.states == "COMPLETED COMPLETED"
+    assert [chain.legs_follow for chain in chains] == [False, True]

@@ -9,6 +9,7 @@ from types import SimpleNamespace
 import pytest
 
 from tests.pilot.test_steps import batch, outcome, through_restarts
+from towline.pilot.image import filters
 from towline.pilot.lead import launched_steps
 from towline.pilot.node.memory_limits import MemoryLimits
 from towline.protocol.jobs import JobSpec, Program
@@ -206,3 +207,18 @@ async def test_what_a_script_printed_before_a_refusal_gets_to_the_jobs_output(ri
     spec = await rig.spec(1, "sh", "-c", script, batch=True, queue=queue)
     exited = await rig.launch(spec, await rig.add_nodes("a")).report(Exited)
     assert "no-such-flag" in exited.failure and await rig.printed(exited) == "last words\n"
+
+
+async def test_cuts_do_not_keep_idle_filters_from_coming_to_a_standstill(monkeypatch):
+    monkeypatch.setattr(filters, "_STANDSTILL_S", 10 * filters.POLL_S)
+    looks = []
+
+    def is_parked():
+        return len(looks) % 8 == 0
+
+    def work():
+        looks.append(None)
+        return {is_parked()}
+
+    await filters.Filters(list, lambda: not is_parked(), 100 * filters.POLL_S)._wait_while(work, outlasts_cuts=True)
+    assert len(looks) < 20

@@ -242,7 +242,8 @@ class Queue:
                     waiting.append(entry)
                     continue
                 followed = (each.follows for each in (self.ledger.entries() if job.deliveries else ()))
-                self._try_to_end(entry, job, judge, legs_follow=any(id in each for each in followed))
+                may_be_side_job = bool(job.submitter)  # later legs get its changes, though none of them follows it
+                self._try_to_end(entry, job, judge, legs_follow=may_be_side_job or any(id in each for each in followed))
                 has_more |= bool(job.snapshot) and entry.builds_on != known
         # A side job may have a higher id than a leg that has had it.
         return has_more or any(self._are_back(each.follows + each.builds_on) for each in waiting)

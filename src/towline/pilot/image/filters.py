@@ -213,11 +213,14 @@ class Filters:
 
     async def _wait_while(self, work: Callable[[], set[object]], outlasts_cuts: bool) -> None:
         """While there is any `work`, and it changes. A look may miss a process whose parent is just ending."""
-        last, still_s = None, 0.0
+        last, still_s, could_run = None, 0.0, True
         while (now := work() or work()) and still_s < _STANDSTILL_S and self._left_s > 0:
+            ran_before, could_run = could_run, self._can_run()
             await asyncio.sleep(POLL_S)
             waited_s = POLL_S * (self._can_run() or not outlasts_cuts)
-            last, still_s = now, still_s * (now == last) + waited_s
+            # A reader looks as if it were at work while it is parked, and just before and after that.
+            if not outlasts_cuts or (ran_before and could_run and self._can_run()):
+                last, still_s = now, still_s * (now == last) + waited_s
             self._left_s -= waited_s
 
     def _work_on_last_lines(self) -> set[object]:

@@ -21,6 +21,7 @@ def choose_folder(deployment: Deployment, config: StoreConfig, name: str) -> str
         if others:
             raise
         return name  # it must start all the same, since it may have to mirror the coordinator's records
+    signed = [pair for pair in signed if pair[1].name.rpartition("-")[0] == name.rpartition("-")[0]]  # not site `a-2`
     taken = {folder for folder, each in signed if each.name in others or each.address in others.values()}
     if own := sorted({folder for folder, each in signed if each.address == config.address} - taken):
         return name if name in own else own[0]
