@@ -15,6 +15,6 @@ Control: With the same commands at the top level, both jobs read `FAILED`.
 Made by: f2edc080, the fix of `unused-pattern-fails-sound-job`. With c08c157d both jobs read `FAILED`; 1d6c495b has no such check.
 Found by: a model testing the newest fixes
 
-**Fix.** The lack of a trace shows that a pattern did not run only if its command would have looked at the files. So the pattern of a loop, an array or `printf` counts again wherever it stands.
+**Fix.** The lack of a trace shows that a pattern did not run only if its command would have looked at the files. So the pattern of an array, of `printf`, or of [a loop that opens nothing](unused-loop-fails-sound-job.md) counts again wherever it stands.
 
 **Cost.** Such a pattern in a branch that is not taken can fail a sound job, with the file's name. That was chosen over a silent miss. A program of the job's own that takes names in a branch and opens none is still missed.

@@ -24,6 +24,8 @@ SCRIPTS = {
         ("./is_me $SLURM_ARRAY_JOB_ID && sbatch -d afterok:$SLURM_ARRAY_JOB_ID post", "array"),
         ("./is_me 7; ./note  # unlike ./pick", None),
         ("sbatch pick; ./submit", None),
+        ("next=pick; sbatch $next", None),
+        ("next=pick; sbatch $next; ./$next", "unclear"),
     ],
 )
 def test_the_scripts_that_it_runs_count_and_those_that_it_submits_do_not(tmp_path, line, shared_id):

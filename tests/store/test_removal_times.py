@@ -10,6 +10,7 @@ from towline.pilot.files.replica.changes import Created, Removed, Renamed
 from towline.pilot.files.replica.model import Model
 from towline.pilot.files.replica.uses import Uses
 from towline.store.paged.names import FIRST_INPUT_ID, MOST_INPUTS, ROOT, TOPS, UNLINKED, WORK
+from towline.store.tree import Sights
 
 FOLDER, FILE, MADE = FIRST_INPUT_ID, FIRST_INPUT_ID + 1, MOST_INPUTS + 1
 
@@ -48,3 +49,22 @@ def test_a_follower_gets_your_file_if_you_wrote_it_after_its_last_removal(steps,
         queue.directory.rewrite("d/a", "mine") if step == "user" else play(step, model)
     job.result.sights, job.run.ended_ns = uses.sights_so_far(), next(clock)
     assert queue.submit(after=[job]).read("d/a") == (["mine"] if stays else None)
+
+
+def follower_of_a_removal_of_appended_lines(meanwhile):
+    """What it reads, if that is done to the directory between the removal and its job's end."""
+    queue = Queue()
+    first = queue.submit(("append", "d/a", "row"))
+    job = queue.submit(("remove", "d/a", ""), after=[first])
+    job.result.sights = Sights({}, removed={TOP + b"/d/a": next(clock)})
+    meanwhile(queue, first)
+    job.run.ended_ns = next(clock)
+    return queue.submit(after=[job]).read("d/a")
+
+
+def test_lines_that_a_poll_has_added_since_the_removal_do_not_pass_for_your_write():
+    def poll(queue, first):
+        queue.bring_back(first, ("append", "d/a", "row"))
+        queue.directory["d/a"].mtime_ns = next(clock)
+
+    assert follower_of_a_removal_of_appended_lines(poll) is None

@@ -69,7 +69,11 @@ def shared_id_in(texts: Iterable[str]) -> SharedId | None:
 def names_run_by(text: str) -> set[str]:
     """The words that may be names of scripts which it runs. One that it submits is another job's."""
     code = _MESSAGE.sub("", _COMMENT.sub("", text.replace("\\\n", "")))
-    return set(re.findall(r"[\w.+-]+", _SUBMISSION.sub("", code)))
+    submitted = {"".join(name) for call in _SUBMISSION.finditer(code) for name in _VARIABLE.findall(call[0])}
+    code = _SUBMISSION.sub("", code)
+    for name in submitted - {"".join(name) for name in _VARIABLE.findall(code)}:
+        code = re.sub(rf"\b{name}=[^\s;&|(`]*", "", code)
+    return set(re.findall(r"[\w.+-]+", code))
 
 
 def id_lines_of(scripts: Mapping[str, str]) -> dict[str, str]:

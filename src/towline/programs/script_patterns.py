@@ -226,11 +226,20 @@ def _commands(code: str, is_unsure: bool) -> Iterator[tuple[list[str], _Shell]]:
             shell.words[-1] += token
 
 
+def _variables_given_to_tools(code: str) -> set[str]:
+    """Those that are whole arguments of commands which look at the files that they are given."""
+    others = _TAKE_ONLY_NAMES | _IDLE_COMMANDS | {"[", "test"}
+    words = (word for (command, *rest), _ in _commands(code, False) if command not in others for word in rest)
+    return {found[1] for word in words if (found := re.fullmatch(r"\$\{?(\w+)\}?", word))}
+
+
 def _shells_globs(code: str, *, is_unsure: bool) -> Iterator[Glob]:
     counts = (count for count in _COUNT.finditer(code) if _KEEPS_RESULT.fullmatch(count["before"]))
     counted = {count["word"] for count in counts}
     code = _COUNT.sub(lambda count: f"{count['before']}\4 {count['word']} | wc", code)
+    opened = _variables_given_to_tools(code)
     for (command, *words), shell in _commands(code, is_unsure):
+        opens_each = command in ("for", "foreach") and not opened.isdisjoint(words[:1])
         if "$" in (command := os.path.basename(command)) or command in _IDLE_COMMANDS:
             continue
         uses: list[tuple[str, Lister, bool]] = [(word, "shell", command == "\4" and word in counted) for word in words]
@@ -242,7 +251,7 @@ def _shells_globs(code: str, *, is_unsure: bool) -> Iterator[Glob]:
             uses = [(f"{search[1].rstrip('/')}/{search[2].translate(_UNMASKED)}", "program", False)]
         for word, lister, is_counted in uses:
             for glob in _globs_of(word, lister, shell.place, shell.is_unsure):
-                leaves_trace = lister == "shell" and command not in _TAKE_ONLY_NAMES
+                leaves_trace = lister == "shell" and (opens_each or command not in _TAKE_ONLY_NAMES)
                 yield glob._replace(is_counted=is_counted, is_in_count=command == "\4", may_not_run=leaves_trace)
 
 
