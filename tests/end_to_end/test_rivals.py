@@ -134,3 +134,17 @@ def test_run_fails_if_two_jobs_of_a_chain_miss_each_others_flag(me, dependency, 
     calls = f"ocean=$(sbatch --parsable part ocean ice); sbatch {dependency} part ice ocean"
     (me.cwd / "all").write_text(f"#!/bin/sh\n#SBATCH -n 1\n{calls}\n")
     assert (".done and did not find it" in me("run", "all", status=status).stderr) == bool(status)
+
+
+@pytest.mark.parametrize(("edit", "left"), [("true", "t.1"), ("sed -i s/b/c/ t", "t t.1")])
+def test_a_table_that_polls_have_merged_gives_way_to_a_job_that_had_its_rows(jobs, edit, left):
+    jobs.sh("echo head >t")
+    first, second = jobs.submit(f"{GATE}; echo a >>t"), jobs.await_end(jobs.submit("echo b >>t"))
+    follower = jobs.sh(f"sbatch --parsable -d afterok:{first}:{second} --wrap 'mv t t.1; touch moved; {GATE}'")
+    jobs.let_end(first)
+    jobs.await_file(follower, "moved")
+    assert jobs.outcome(first) == jobs.outcome(second) == ("COMPLETED", "")
+    jobs.sh(edit)
+    jobs.outcome(jobs.let_end(follower))
+    assert jobs.sh("echo t t.* | xargs ls 2>/dev/null | xargs") == left
+    assert jobs.sh("xargs <t.1") == "head b a"

@@ -161,7 +161,7 @@ class Commit:
         if stat.S_ISDIR(status.st_mode) and isinstance(self._planner.sent[real].entry, Directory):
             with contextlib.suppress(OSError):
                 os.rmdir(real)
-        elif self._planner.known(real, status):
+        elif self._planner.known(real, status) or self._is_spent(real):
             os.unlink(real)
             self._record.written.pop(real, None)
 
@@ -169,7 +169,10 @@ class Commit:
         planned = self._plan.found.get(real)
         if planned and os.path.samestat(status, planned) and (status.st_dev, status.st_ino) in self._changed:
             status = planned
-        return self._planner.known(real, status) is not None
+        return self._planner.known(real, status) is not None or self._is_spent(real)
+
+    def _is_spent(self, real: bytes) -> bool:
+        return real in self._planner.spent and self._is_as_planned(real, real)
 
     def _make_room(self, real: bytes, status: os.stat_result | None) -> None:
         """Afterwards there is nothing at the path, or something that may be replaced by renaming."""

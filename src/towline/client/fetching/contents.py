@@ -42,6 +42,23 @@ def fingerprint(real: bytes, file: File, *, is_fresh: bool = False) -> str:
     return ""
 
 
+class _LineSum:
+    """A hash of some lines that does not depend on their order."""
+
+    def __init__(self) -> None:
+        self._sum, self._open_line = 0, blake3()
+
+    def add(self, data: bytes) -> None:
+        *lines, rest = data.split(b"\n")
+        for line in lines:
+            self._sum += int.from_bytes(self._open_line.update(line).digest())
+            self._open_line = blake3()
+        self._open_line.update(rest)
+
+    def result(self) -> tuple[int, bytes]:
+        return self._sum, self._open_line.digest()
+
+
 class Contents:
     """Compares files with stored versions. A whole chunk is checked by its hash, and a part is read from the store."""
 
@@ -68,6 +85,17 @@ class Contents:
         """False if that is unknown."""
         with contextlib.suppress(OSError, StoreError):
             return await self._common_bytes(real, file) == file.size_bytes
+        return False
+
+    async def has_lines_of(self, real: bytes, file: File) -> bool:
+        """Whether the file here has just the lines of that version, in any order. False if that is unknown."""
+        here, stored = _LineSum(), _LineSum()
+        with contextlib.suppress(OSError, StoreError), opened(real, os.O_RDONLY | os.O_NONBLOCK) as fd:
+            for start in range(0, file.size_bytes, MAX_CHUNK_BYTES):
+                end = min(start + MAX_CHUNK_BYTES, file.size_bytes)
+                await asyncio.to_thread(stored.add, bytes(await self._stored.read(file, start, end)))
+                await asyncio.to_thread(here.add, os.pread(fd, end - start, start))
+            return os.fstat(fd).st_size == file.size_bytes and here.result() == stored.result()
         return False
 
     async def holds(self, real: bytes, status: os.stat_result, file: File) -> bool:

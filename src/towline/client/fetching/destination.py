@@ -17,7 +17,7 @@ from towline.client.fetching.commit import Commit
 from towline.client.fetching.contents import Contents
 from towline.client.fetching.folders import close_opened
 from towline.client.fetching.following import Chain
-from towline.client.fetching.merging import OnConflict, refuse_to_drop_lines, settle_conflicts
+from towline.client.fetching.merging import OnConflict, find_spent, refuse_to_drop_lines, settle_conflicts
 from towline.client.fetching.plan import Plan, Planner, Way
 from towline.client.fetching.receipts import Arrival, Had, lacked_by
 from towline.client.fetching.record import (
@@ -173,6 +173,7 @@ async def write_job(
             if chosen := await settle_conflicts(planner, plan, contents, fetch.on_conflict):
                 replaced.update(chosen)
                 continue
+            planner.spent = await find_spent(planner, plan, contents)
             if fetch.datasets:
                 await asyncio.to_thread(refuse_to_move, fetch.datasets, plan, root)
             try:

@@ -81,6 +81,31 @@ def _start_of(file: File, size_bytes: int) -> File:
     return replace(file, size_bytes=size_bytes, extents=extents_within(file, 0, size_bytes))
 
 
+async def find_spent(planner: Planner, plan: Plan, contents: Contents) -> set[bytes]:
+    """Of the files that the job has removed or replaced, those that fetches have merged from just the lines it had.
+
+    No record names such a file's bytes, so it would pass for the user's. Its lines are in the order of the fetches.
+    """
+    replaced = (real for step in plan.files if step.way is not Way.APPEND for real in step.names)
+    spent = set[bytes]()
+    leaving = {
+        *plan.removals,
+        *replaced,
+        *(each.path for each in plan.links),
+        *(each.path for each in plan.directories),
+    }
+    for real in leaving & planner.bytes_before_rows.keys():
+        status, sent = plan.found.get(real), planner.sent.get(real)
+        if not (status and sent and isinstance(file := sent.entry, File)) or planner.known(real, status):
+            continue
+        if not stat.S_ISREG(status.st_mode) or status.st_size != file.size_bytes:
+            continue
+        head = _start_of(file, planner.bytes_before_rows[real])
+        if await contents.begins_with(real, head) and await contents.has_lines_of(real, file):
+            spent.add(real)
+    return spent
+
+
 def _needs_a_choice(job: str, doubt: str) -> Refusal:
     return Refusal(
         f"nothing of job {job.partition(' ')[0]} was written, since its lines might come twice or be out of place:"

@@ -125,6 +125,7 @@ class Planner:
     removes: bool = False  # what the job has removed
     is_run: bool = False  # it appends without proof, as a program under mpiexec does
     with_lost_lines: set[bytes] = field(default_factory=set)  # as in the receipts
+    spent: set[bytes] = field(default_factory=set)  # see `merging.find_spent`
     is_interim: bool = False  # the files are a checkpoint's, and the output is to follow
     replays: bool = False  # files appear in the order in which the job last wrote them
     has_neighbours: bool = False  # other jobs' changes come to the directory, as on a shared file system
