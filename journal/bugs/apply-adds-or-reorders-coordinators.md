@@ -16,3 +16,5 @@ Found by: a model testing the operator's tools
 **Fix.** `apply` refuses a longer list, and any list in which a coordinator that keeps its site and `path` has another place. Making either work was not tried: the manual offers only one coordinator or three, and their order has no use.
 
 **Cost.** Both are refused even while all daemons are down.
+
+**A fault of the first form.** A model testing it saw that two coordinators with one site and `path`, on two hosts, made every `apply` a refusal. A coordinator that is where it was is no longer taken for its namesake. `test_two_coordinators_of_a_site_may_have_one_path_on_two_hosts` shows it.

@@ -68,6 +68,7 @@ from towline.programs.name_uses import NameUses
         ("if a; then for f in *.nc; do echo $f; done; fi; cat *.nml", "shell", "", "a.nml", "b.nml b.nc", ""),
         ("main() { all=(*.nc); }; main; cat *.nml", "shell", "", "a.nml", "b.nml b.nc", ""),
         ('pack() {\nfor f in *.nc; do gzip "$f"; done\n}\ncat *.nml', "shell", "", "a.nml", "b.nml", "b.nc"),
+        ("a && { for f in *.nc; do echo $f; done; }; for f in *.x; do cat $f; done", "shell", "", "a.x", "b.nc", ""),
         ("julia tools/run.jl", "program", "tools", "run.jl a.toml", "", "b.toml"),
         ("ls -lt | head; ./model in.$1", "program", "", "in.1", "", "in.2"),
         ("ls | sort; ./model in.1", "program", "", "in.1", "", "in.2"),

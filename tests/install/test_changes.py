@@ -113,3 +113,9 @@ def test_coordinators_keep_their_places_and_get_no_more(change):
     assert not problem(change)  # d replaces a
     listed[:] = reversed(change.before.coordinators)
     assert "back in their order" in problem(change)
+
+
+def test_two_coordinators_of_a_site_may_have_one_path_on_two_hosts(change):
+    for first, second, _ in (change.before.coordinators, change.after.coordinators):
+        second.site, second.path = first.site, first.path
+    assert not problem(change)

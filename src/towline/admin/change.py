@@ -128,8 +128,8 @@ class Change:
                 f"{len(old)} coordinators cannot become {len(new)} while they run, since they admit only replicas that "
                 "they know: undo it. To give a site a coordinator, move one there"
             )
-        places = {_disk_of(each): index for index, each in enumerate(old)}
-        if any(places.get(_disk_of(each), index) != index for index, each in enumerate(new)):
+        disks = list(map(_disk_of, old))  # two hosts of a site may use one `path`
+        if any(disk in disks and disks[at : at + 1] != [disk] for at, disk in enumerate(map(_disk_of, new))):
             yield (
                 "a coordinator is known by its place in `coordinators`, so those that stay must keep theirs: put them "
                 "back in their order. One that replaces another takes that one's place"

@@ -8,9 +8,9 @@ import functools
 import os
 import re
 from collections import Counter
-from collections.abc import Iterator, Sequence
-from dataclasses import dataclass, field
-from itertools import chain, repeat
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass, field, replace
+from itertools import chain, islice, repeat, takewhile
 from typing import NamedTuple
 
 from towline.programs.shell_branches import branches_of
@@ -226,20 +226,22 @@ def _commands(code: str, is_unsure: bool) -> Iterator[tuple[list[str], _Shell]]:
             shell.words[-1] += token
 
 
-def _variables_given_to_tools(code: str) -> set[str]:
-    """Those that are whole arguments of commands which look at the files that they are given."""
+def _opens_each(variable: str, later: Iterable[tuple[list[str], _Shell]]) -> bool:
+    """Whether a loop's variable is a whole argument of a command that looks at files, before the next `done`."""
     others = _TAKE_ONLY_NAMES | _IDLE_COMMANDS | {"[", "test"}
-    words = (word for (command, *rest), _ in _commands(code, False) if command not in others for word in rest)
-    return {found[1] for word in words if (found := re.fullmatch(r"\$\{?(\w+)\}?", word))}
+    body = takewhile(lambda words: words[0] not in ("done", "end"), (words for words, _ in later))
+    return any(command not in others and {f"${variable}", f"${{{variable}}}"} & {*words} for command, *words in body)
 
 
 def _shells_globs(code: str, *, is_unsure: bool) -> Iterator[Glob]:
     counts = (count for count in _COUNT.finditer(code) if _KEEPS_RESULT.fullmatch(count["before"]))
     counted = {count["word"] for count in counts}
     code = _COUNT.sub(lambda count: f"{count['before']}\4 {count['word']} | wc", code)
-    opened = _variables_given_to_tools(code)
-    for (command, *words), shell in _commands(code, is_unsure):
-        opens_each = command in ("for", "foreach") and not opened.isdisjoint(words[:1])
+    commands = [(words, replace(shell)) for words, shell in _commands(code, is_unsure)]
+    for at, ((command, *words), shell) in enumerate(commands):
+        opens_each = (
+            command in ("for", "foreach") and bool(words) and _opens_each(words[0], islice(commands, at + 1, None))
+        )
         if "$" in (command := os.path.basename(command)) or command in _IDLE_COMMANDS:
             continue
         uses: list[tuple[str, Lister, bool]] = [(word, "shell", command == "\4" and word in counted) for word in words]
