@@ -36,3 +36,16 @@ Models that tested or fixed the system noted these, mostly by reading. None has 
 ## Programs
 
 - zsh's temporary files and GNU parallel each fail the job, with a remedy named.
+
+## From the last tests
+
+None of these was reduced to a case.
+
+- Cancelling a job whose delivery clashes can leave the other job `COMPLETING`. If one job submitted both, the cancelled one can read `COMPLETED` with its file missing.
+- One of 71 random chains of fetches and polls failed a sound leg.
+- A side job's hard link to a log that legs append to goes stale in later legs. By reading, a side job that submits another never passes its changes to later legs.
+- A file arrived twice with equal bytes, from a cancelled try and its rerun.
+- A renumbered S3 server with an empty `path` keeps the wrong folder if it starts while its bucket is down.
+- One of 19 killed runs of `apply` left a site down, and later runs refused its store's edit. Under an imitation of the manual's systemd unit, `apply` failed 3 times in about 45.
+- A deployment that starts with four coordinators did not finish its first `apply` in 150 s.
+- Go tools that are built as PIE see paths below `/dev/fd/800`. A static `mkdir -p $(pwd -P)/../bin` in a brought folder gets ENOENT.

@@ -11,6 +11,7 @@ import pytest
 
 from tests.end_to_end.test_installed_programs import HOST, build, lab, run, top, write
 from tests.programs.test_resolve import script
+from tests.support.lab import wait_until
 from tests.support.scenario import LabJob
 
 __all__ = ["lab", "run", "top"]
@@ -62,6 +63,7 @@ READS_ON = """package main
 import ("fmt"; "os"; "os/exec"; _ "os/user"; "time")
 func main() {
     own, _ := os.Executable()
+    fmt.Fprintln(os.Stderr, "begun")
     texts := make(chan []byte)
     for i := 0; i < 4; i++ {
         go func() {
@@ -245,6 +247,9 @@ def test_a_dynamically_linked_go_program_uses_the_submitters_paths_after_a_move(
     script(top / "in/tool.sh", b"#!/bin/sh\necho 8\n")
     subprocess.run(["go", "build", "-o", "in/tool", "tool.go"], cwd=top, check=True)
     job = LabJob(lab, top / "in", 1, ["sh", "-c", "busybox env ./tool $PWD/table; true"], lab.shared / "hurry-go")
+    # A restore from before `os.Executable` would meet the known issue held-go-tool-takes-restorer-for-itself.
+    wait_until(lambda: "begun" in lab.towline("logs", job.id, "--stderr").stdout, 120, "the tool's start")
+    lab.towline("checkpoint", job.id)
     job.suffer(lab.kill, lab.kill)
     assert job.finish(top / "out")[1] == "77778\n"
 
