@@ -3,7 +3,7 @@
 #define TOWLINE_MODEL_H
 #include "shim.h"
 
-/* The success check (pilot/lead/success.py) calls a process that has begun MPI "the model". */
+/* The success check (pilot/lead/success/check.py) calls a process that has begun MPI "the model". */
 EXPORT extern int shim_is_model;
 EXPORT void shim_begin_model(void);
 void announce_child_end(void);

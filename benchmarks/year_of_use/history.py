@@ -16,8 +16,8 @@ from tests.stub_ranks.rig import StubUser
 from towline.coordinator.state.archive import Entry, Rows, page_records
 from towline.coordinator.state.catalog import Label
 from towline.coordinator.state.records import Copies, Job, Submission
-from towline.coordinator.state.retention import counted_roots
 from towline.coordinator.state.sizes import SIZES
+from towline.coordinator.state.storage.retention import counted_roots
 from towline.coordinator.state.story import PAGE_LINES
 from towline.host.home import Home
 from towline.protocol import api

@@ -21,7 +21,7 @@ static bool sees_own_name(void *caller) {
     return shim_level() >= SINCE_HOST_NAMES || (dladdr(caller, &library) && strstr(library.dli_fname, "/libmpi.so"));
 }
 
-/* A launched step's rank is named after its slot: see pilot/node/step_places.py. */
+/* A launched step's rank is named after its slot: see pilot/node/scripts/step_places.py. */
 static char given_name[40];
 
 __attribute__((constructor)) static void read_given_name(void) {

@@ -14,7 +14,7 @@ struct file_table *file_table;
 
 static void sleep_ns(long duration_ns) { SYS(nanosleep, &((struct timespec){0, duration_ns})); }
 
-/* The kernel ignores the third argument, but shows it in /proc to pilot/node/thread_waits.py. */
+/* The kernel ignores the third argument, but shows it in /proc to pilot/node/watch/thread_waits.py. */
 static void nap_for_lock(long duration_ns) { SYS(nanosleep, &((struct timespec){0, duration_ns}), 0, 0x546f774c6f636b); }
 
 /* A nap is about a tenth of the wait so far, so that many waiters leave the proxy its core. */

@@ -54,7 +54,7 @@ static void remove_span(struct span gone) {
     }
 }
 
-/* A page that a device writes must not be copied after a fork. pilot/node/memory_use.py goes by both kinds of advice. */
+/* A page that a device writes must not be copied after a fork. pilot/node/watch/memory_use.py goes by both kinds of advice. */
 static long change_mappings(long number, const long *a) {
     long result = mapping_count + 3 > MAX_MAPPINGS ? -ENOMEM : make(number, a);
     if (result >= 0 && number != SYS_mmap) remove_span(span_of(a[0], a[1]));

@@ -7,7 +7,7 @@ enum { CHILD_HAS_ENDED, MODEL_BEGINS, PROGRAM_BEGINS };
 enum { WORDS_BYTES = 1024 };
 int shim_is_model;
 
-/* Waits until pilot/node/mpi_start.py hangs up. Most jobs have no such socket. */
+/* Waits until pilot/node/success/mpi_start.py hangs up. Most jobs have no such socket. */
 static void announce(int32_t event, const char *words, size_t bytes) {
     int32_t news[] = {shim_rank(), event};
     struct iovec parts[] = {{news, sizeof news}, {(void *)words, bytes}};

@@ -1,4 +1,4 @@
-/* What a wait status cannot tell the proxy about a rank: see pilot/node/step_notes.py. */
+/* What a wait status cannot tell the proxy about a rank: see pilot/node/scripts/step_notes.py. */
 #include "internal.h"
 #include "model.h"
 #include <sys/stat.h>

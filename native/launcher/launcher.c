@@ -1,4 +1,4 @@
-/* Stands in for srun, mpiexec and mpirun. It only does what the lead tells it: see pilot/node/stand_ins.py. */
+/* Stands in for srun, mpiexec and mpirun. It only does what the lead tells it: see pilot/node/scripts/stand_ins.py. */
 #include "asking.h"
 #include "shim.h"
 #include <errno.h>

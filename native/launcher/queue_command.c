@@ -1,4 +1,4 @@
-/* Stands in for sbatch, scontrol and the like. It becomes the command that pilot/node/queue_desk.py names. */
+/* Stands in for sbatch, scontrol and the like. It becomes the command that pilot/node/scripts/queue_desk.py names. */
 #include "asking.h"
 #include "shim.h"
 #include <stdio.h>

@@ -1,5 +1,5 @@
 /* Runs a batch script with the files that its queue would give it, and copies what they gain to the job's own output.
- * pilot/node/script_start.py gives the arguments. */
+ * pilot/node/scripts/script_start.py gives the arguments. */
 #include "files/batch_script.h"
 #include <errno.h>
 #include <fcntl.h>

@@ -1,5 +1,5 @@
 /* Preloaded into one run of the submitter's profile. It logs which files each program closes, and which variables it
- * looks up. programs/profile_watch.py reads the log, in which a record is five strings: the first three words of the
+ * looks up. programs/profile/profile_watch.py reads the log, in which a record is five strings: the first three words of the
  * program's command, a file, and a variable. */
 #include <errno.h>
 #include <fcntl.h>
@@ -63,7 +63,7 @@ int fclose(FILE *file) {
     return _IO_fclose(file);
 }
 
-/* Python finds programs/profile_python.py in the folder, whatever the profile has made of PYTHONPATH. */
+/* Python finds programs/profile/profile_python.py in the folder, whatever the profile has made of PYTHONPATH. */
 static char *with_folder(char *path) {
     if (!path || !path[0]) return folder;
     size_t size = strlen(folder) + strlen(path) + 2;

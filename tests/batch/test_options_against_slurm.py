@@ -15,11 +15,11 @@ from tests.support.lab import wait_until
 from tests.support.slurm import needs_slurm, slurm_clusters
 from towline.batch.arrays import parse_array
 from towline.batch.directives import directives_in, read_directives
+from towline.batch.launchers.launcher_flags import Allocation, CannotHonour, read_request
+from towline.batch.launchers.slots import choose_slots
 from towline.batch.plan import programs_for, queue_job
 from towline.batch.slurm import OPTIONS
 from towline.batch.variables import file_name, script_variables
-from towline.pilot.lead.launcher_flags import Allocation, CannotHonour, read_request
-from towline.pilot.lead.slots import choose_slots
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import JobSpec, Program
 from towline.protocol.queue_nodes import nodes_of

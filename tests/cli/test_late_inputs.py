@@ -10,7 +10,8 @@ import pytest
 
 from tests.support.command import TOWLINE
 from towline.cli.late_inputs import note_missed_inputs
-from towline.client import Client, Refusal, late_inputs
+from towline.client import Client, Refusal
+from towline.client.stale import late_inputs
 from towline.store.api import StoreError
 
 

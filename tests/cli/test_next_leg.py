@@ -4,9 +4,9 @@ import pytest
 
 from tests.cli.test_needs import output_of, submit, user  # noqa: F401
 from tests.client.played import played, shell
+from towline.chains.tree_join import Join, Output
 from towline.protocol.base import Refusal
 from towline.store.tree import Tree
-from towline.store.tree_join import Join, Output
 from towline.store.tree_namespace import Namespace
 
 LEG = "if [ -e {0} ]; then echo 0 > n; rm -r {0}; fi; echo $(($(cat n) + 1)) > n; cat n"

@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 
-from towline.pilot.node.step_shell import keeping_functions
+from towline.pilot.node.scripts.step_shell import keeping_functions
 from towline.protocol.jobs import Program
 
 FUNCTION = {"BASH_FUNC_scale%%": "() { echo 7; }"}

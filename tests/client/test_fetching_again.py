@@ -10,9 +10,9 @@ import pytest
 from tests.client.played import files_in, played, shell
 from tests.client.test_fetching import Killed
 from tests.client.test_fetching_at_random import killed_at
+from towline.chains.tree_join import Output
 from towline.client.fetching import commit, folders
 from towline.store.tree import Extent
-from towline.store.tree_join import Output
 
 
 def mode_of(path):

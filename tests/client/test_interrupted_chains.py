@@ -4,12 +4,12 @@ import pytest
 
 from tests.client.played import played, shell
 from tests.client.test_marks import fetch, status_of
+from towline.chains.tree_follow import Merge
+from towline.chains.tree_history import Run, Tracked
 from towline.client.fetching.destination import Fetch, write_job
 from towline.client.fetching.record import removed_since_fetch
 from towline.protocol.queue_job import Received
 from towline.store.tree import read_tree
-from towline.store.tree_follow import Merge
-from towline.store.tree_history import Run, Tracked
 from towline.store.tree_in import TreeUploader
 
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from towline.client.listings import Folder, listing_of
+from towline.client.stale.listings import Folder, listing_of
 from towline.programs.name_uses import NameUses
 
 

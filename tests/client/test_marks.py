@@ -7,6 +7,8 @@ import pytest
 from tests.client.played import files_in, played, shell
 from tests.client.test_fetching_again import killed_at
 from towline.batch.request import Request
+from towline.chains.tree_follow import Merge
+from towline.chains.tree_history import Run, Tracked
 from towline.client.fetching.destination import Fetch, Part, write_job
 from towline.client.fetching.following import Chain
 from towline.client.fetching.receipts import left_by_checkpoints, received_by, received_throughout, write_receipts
@@ -15,8 +17,6 @@ from towline.protocol.base import Refusal
 from towline.protocol.jobs import JobSpec, JobStatus, Program, Stored
 from towline.protocol.queue_job import QueueJob, Received
 from towline.store.tree import History, Write, read_tree
-from towline.store.tree_follow import Merge
-from towline.store.tree_history import Run, Tracked
 from towline.store.tree_in import TreeUploader
 from towline.store.tree_patterns import Patterns
 

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from towline.client import late_inputs
+from towline.client.stale import late_inputs
 from towline.host.change_times import birth_ns
 from towline.store.tree import File
 

@@ -7,8 +7,8 @@ import pytest
 from tests.client.played import played
 from tests.client.test_marks import fetch, status_of
 from towline.client.fetching.contents import Contents
-from towline.client.job_uses import JobUses
-from towline.client.rivals import Rivals
+from towline.client.stale.job_uses import JobUses
+from towline.client.stale.rivals import Rivals
 from towline.protocol.jobs import Stored
 from towline.store.api import StoreError
 from towline.store.tree import File

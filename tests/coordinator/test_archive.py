@@ -15,7 +15,7 @@ from towline.coordinator.metrics import exposition
 from towline.coordinator.page_file import PageFile
 from towline.coordinator.state import submissions
 from towline.coordinator.state.archive import Archive
-from towline.coordinator.state.retention import Retention
+from towline.coordinator.state.storage.retention import Retention
 from towline.coordinator.state.tables import Tables
 from towline.protocol import api
 from towline.protocol.base import Refusal

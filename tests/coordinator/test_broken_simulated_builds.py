@@ -16,12 +16,12 @@ from tests.simulation.world import World
 from tests.support.scene import ADMIN, Scene
 from towline.coordinator import leader
 from towline.coordinator.control.api import Deposed
-from towline.coordinator.state.agents import Agents
 from towline.coordinator.state.incarnations import Incarnations
 from towline.coordinator.state.instructions import Collect
 from towline.coordinator.state.machine import transitions
-from towline.coordinator.state.replication import Replication
-from towline.coordinator.state.retention import Retention
+from towline.coordinator.state.nodes.agents import Agents
+from towline.coordinator.state.storage.replication import Replication
+from towline.coordinator.state.storage.retention import Retention
 from towline.coordinator.state.submissions import Submissions
 from towline.pilot.lead.cutter import Cutter
 from towline.pilot.lead.lead import Lead

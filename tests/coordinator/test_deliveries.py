@@ -10,8 +10,8 @@ from tests.coordinator.test_branches import OWNER, request_for
 from tests.simulation.users import Wish
 from tests.support.scene import Scene
 from towline.coordinator.state.core import Coordinator
-from towline.coordinator.state.delivery_pace import DeliveryPace
-from towline.coordinator.state.retention import Retention
+from towline.coordinator.state.delivery.delivery_pace import DeliveryPace
+from towline.coordinator.state.storage.retention import Retention
 from towline.protocol import api, waits
 from towline.protocol.base import Refusal
 from towline.protocol.delivery import Delivered

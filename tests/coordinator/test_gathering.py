@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import msgspec
 
 from tests.support.stores import Stores
+from towline.chains.tree_history import Run
 from towline.coordinator import gathering as module
 from towline.coordinator.gathering import Gathering
 from towline.coordinator.state.instructions import Followed, GatherInputs, Source
@@ -13,7 +14,6 @@ from towline.protocol.jobs import Stored
 from towline.protocol.snapshot import Snapshot
 from towline.protocol.store import Hold
 from towline.store.tree import Directory, Tree, put_tree
-from towline.store.tree_history import Run
 
 
 async def test_one_output_is_read_with_the_inputs_of_the_job_that_gives_it(tmp_path):

@@ -6,7 +6,7 @@ import pytest
 
 from tests.simulation import nodes
 from tests.support.scene import Scene
-from towline.coordinator.state import networks
+from towline.coordinator.state.nodes import networks
 from towline.coordinator.state.records import Pilot, ProviderFailure, Site
 from towline.pilot.node.incarnation import NodeIncarnation
 from towline.protocol import api

@@ -4,11 +4,11 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.scene import Scene
+from towline.coordinator.state.chains.queue_calls import QueueCalls
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.core import Coordinator
 from towline.coordinator.state.instructions import RecountDataset
 from towline.coordinator.state.lifecycle import Lifecycle
-from towline.coordinator.state.queue_calls import QueueCalls
 from towline.coordinator.state.table import TableWithArchive
 from towline.protocol import api, orders
 from towline.protocol.base import Refusal

@@ -10,7 +10,7 @@ from tests.simulation.stores import WatchedRequests
 from tests.simulation.world import TIMING
 from tests.support.scene import Scene
 from towline.coordinator.state.records import Copies
-from towline.coordinator.state.replication import Replication
+from towline.coordinator.state.storage.replication import Replication
 from towline.protocol import api
 from towline.protocol.store import BeginCollection, MakeDurable, Usage
 from towline.protocol.transfers import Urgency

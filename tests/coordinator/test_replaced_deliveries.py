@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from tests.coordinator.test_branches import OWNER
 from tests.coordinator.test_deliveries import DeliveringScene
-from towline.coordinator.state.dependencies import Dependencies
+from towline.coordinator.state.chains.dependencies import Dependencies
 from towline.coordinator.state.lifecycle import Lifecycle
 from towline.protocol import api, orders
 from towline.protocol.queue_calls import CALLER, SubmitCall, alias_of, pack

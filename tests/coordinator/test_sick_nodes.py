@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from tests.simulation.users import User, Wish
 from tests.simulation.world import TIMING
 from tests.support.scene import Scene
-from towline.coordinator.state.blame import Blame
+from towline.coordinator.state.nodes.blame import Blame
 from towline.protocol import api
 from towline.protocol.providers import LabConfig
 from towline.protocol.stops import RepeatedFault

@@ -377,7 +377,9 @@ def test_other_sites_go_on_deleting_while_one_is_away_with_the_only_copy_of_a_ro
 
 
 def test_a_lost_copy_of_a_removed_side_job_is_made_again(monkeypatch):
-    monkeypatch.setattr("towline.coordinator.state.dependencies.forget_unwanted", lambda _: None)  # a leg runs on
+    monkeypatch.setattr(
+        "towline.coordinator.state.chains.dependencies.forget_unwanted", lambda _: None
+    )  # a leg runs on
     monkeypatch.setattr(
         "towline.coordinator.state.user_requests.side_jobs_to_keep",
         lambda context, jobs: [RemovedSideJob(job=job, spec=context.tables.specs[job.id]) for job in jobs],

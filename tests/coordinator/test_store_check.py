@@ -7,7 +7,7 @@ from tests.coordinator.test_branches import OWNER, request_for
 from tests.coordinator.test_deliveries import DeliveringScene
 from tests.simulation.users import WATCH_S
 from tests.support.scene import Scene
-from towline.coordinator.state.dependencies import Dependencies
+from towline.coordinator.state.chains.dependencies import Dependencies
 from towline.protocol import api
 from towline.protocol.base import Refusal
 from towline.protocol.identity import Identity

@@ -7,7 +7,7 @@ import pytest
 
 from tests.simulation.world import TIMING
 from tests.support.scene import Scene
-from towline.coordinator.state.replication import Replication
+from towline.coordinator.state.storage.replication import Replication
 from towline.protocol import api
 from towline.protocol.store import Usage
 from towline.store.api import StoreError

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from towline.coordinator.state.throttles import Throttles
+from towline.coordinator.state.chains.throttles import Throttles
 
 
 def member(number):

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from tests.support.lab import running_lab, site, trace
-from towline.programs.login import variables_in
+from towline.programs.profile.login import variables_in
 
 UNPACKED = Path(sys.prefix, "module-systems")  # by scripts/setup
 HOMES = {"lmod": "usr/share/lmod/lmod", "environment-modules": "usr/share/modules"}

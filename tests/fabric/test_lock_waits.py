@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from tests.support.lab import wait_until
-from towline.pilot.node.thread_waits import waits_without_limit
+from towline.pilot.node.watch.thread_waits import waits_without_limit
 
 
 @pytest.mark.parametrize(("function", "call"), [("flock", "73 0x0 0x2 "), ("lockf", "72 0x0 0x7 ")])

@@ -10,9 +10,9 @@ import time
 import pytest
 
 from tests.files.test_unobserved import new_kernel
+from towline.chains.tree_put import read_put
 from towline.protocol.gang import PlaceFiles
 from towline.store.tree_in import TreeUploader
-from towline.store.tree_put import read_put
 
 pytestmark = [new_kernel, pytest.mark.usefixtures("as_if_large")]
 

@@ -20,6 +20,7 @@ from tests.support.agent_rig import RUN, Rig, launch_of
 from tests.support.lab import trace
 from towline.batch import units
 from towline.batch.arrays import parse_members
+from towline.chains.tree_join import Join, Output
 from towline.client import table
 from towline.client.fetching.view import View
 from towline.client.job import Job
@@ -69,7 +70,6 @@ from towline.store.api import StoreError
 from towline.store.paged.names import ROOT, TOPS, WORK
 from towline.store.paged.records import encode_page, records_of
 from towline.store.paged.tree import PagedTree, Pages, StoredPage, flatten
-from towline.store.tree_join import Join, Output
 from towline.store.tree_namespace import Namespace
 
 encode = msgspec.msgpack.encode

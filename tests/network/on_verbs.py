@@ -11,7 +11,7 @@ from tests.network.stale_sender import send_as_rank_0
 from tests.support.memory_store import MemoryStore
 from tests.support.mesh import Mesh, spec_of
 from towline.pilot.fabric.network.choice import choose_network
-from towline.pilot.node.memory_use import providers_bytes
+from towline.pilot.node.watch.memory_use import providers_bytes
 
 APART = [("a", [0]), ("a", [1])]
 

@@ -17,8 +17,8 @@ from tests.support.mesh import PATIENCE_S, Mesh, spec_of, until
 from towline.pilot.contracts import CannotCut
 from towline.pilot.fabric.network import watch
 from towline.pilot.fabric.network.rank_file import RankFile
-from towline.pilot.node.memory_use import use_above
-from towline.pilot.node.progress import ProgressWatch
+from towline.pilot.node.watch.memory_use import use_above
+from towline.pilot.node.watch.progress import ProgressWatch
 from towline.pilot.process import procfs
 from towline.protocol.intervals import Intervals
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from towline.pilot.node.progress import Countdown
+from towline.pilot.node.watch.progress import Countdown
 
 
 @pytest.mark.parametrize(

@@ -14,7 +14,7 @@ from tests.pilot.test_steps import outcome
 from towline.host.tasks import cancel_all
 from towline.pilot.directories import NodeDirectories
 from towline.pilot.files.replica.disk import read_at
-from towline.pilot.node.health import Health, MachineChecks
+from towline.pilot.node.watch.health import Health, MachineChecks
 from towline.pilot.proxy.proxy import Proxy
 from towline.pilot.software.cache import MOST_IDLE, SoftwareCache, bundle_name
 from towline.protocol.deployment import Timing

@@ -5,8 +5,8 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from towline.pilot.lead.last_steps import LastSteps, StepWords
-from towline.pilot.node.step_pipes import MODEL_MARK
+from towline.pilot.lead.success.last_steps import LastSteps, StepWords
+from towline.pilot.node.scripts.step_pipes import MODEL_MARK
 from towline.protocol.jobs import SuccessCheck
 
 BEGINS, ENDS = (1, MODEL_MARK, b"\0"), (1, MODEL_MARK, b"")

@@ -2,7 +2,7 @@ import shlex
 
 import pytest
 
-from towline.pilot.lead.launcher_flags import Allocation, CannotHonour, read_request
+from towline.batch.launchers.launcher_flags import Allocation, CannotHonour, read_request
 
 
 def read(line, mpi="mpich", **env):

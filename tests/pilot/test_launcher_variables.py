@@ -4,7 +4,7 @@ import shlex
 
 import pytest
 
-from towline.pilot.lead.launcher_flags import Allocation, CannotHonour, read_request
+from towline.batch.launchers.launcher_flags import Allocation, CannotHonour, read_request
 from towline.protocol.queue_nodes import QueueNode
 
 

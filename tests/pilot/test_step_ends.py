@@ -10,8 +10,8 @@ import pytest
 
 from tests.pilot.test_steps import batch, outcome, through_restarts
 from towline.pilot.image import filters
-from towline.pilot.lead import launched_steps
-from towline.pilot.node.memory_limits import MemoryLimits
+from towline.pilot.lead.scripts import launched_steps
+from towline.pilot.node.watch.memory_limits import MemoryLimits
 from towline.protocol.jobs import JobSpec, Program
 from towline.protocol.orders import Broken, Exited
 from towline.protocol.queue_job import QueueJob

@@ -5,10 +5,10 @@ import contextlib
 from collections import Counter
 from types import SimpleNamespace
 
+from towline.batch.launchers import slots
 from towline.host.tasks import Tasks
-from towline.pilot.lead import slots
-from towline.pilot.lead.launched_steps import LaunchedSteps, Surroundings
-from towline.pilot.node.stand_ins import Action, Call, Launcher
+from towline.pilot.lead.scripts.launched_steps import LaunchedSteps, Surroundings
+from towline.pilot.node.scripts.stand_ins import Action, Call, Launcher
 from towline.protocol import gang
 from towline.protocol.jobs import JobSpec, Program
 from towline.protocol.queue_calls import ScriptState

@@ -1,7 +1,7 @@
 import pytest
 
-from towline.pilot.lead.launcher_flags import Allocation, read_request
-from towline.pilot.lead.slots import ID_LIMIT, choose_ids, choose_slots
+from towline.batch.launchers.launcher_flags import Allocation, read_request
+from towline.batch.launchers.slots import ID_LIMIT, choose_ids, choose_slots
 from towline.protocol.queue_nodes import QueueNode
 from towline.protocol.spawned import spawned_ids_of
 from towline.protocol.steps import Step, numbers_in

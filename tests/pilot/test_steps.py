@@ -15,7 +15,7 @@ import pytest
 from tests.pilot.test_moves import follow
 from tests.support import legs
 from towline.pilot.image.restore import read_nodes
-from towline.pilot.node import saved_steps
+from towline.pilot.node.scripts import saved_steps
 from towline.protocol.jobs import Stored
 from towline.protocol.orders import BetweenSteps, Broken, CutFailed, CutStored, Exited, Started, TakeCut
 from towline.protocol.snapshot import Snapshot

@@ -6,8 +6,8 @@ import subprocess
 
 import pytest
 
-from towline.pilot.lead.traces import trace_pattern
-from towline.pilot.node.words import holds_words
+from towline.pilot.lead.success.traces import trace_pattern
+from towline.pilot.node.success.words import holds_words
 
 TEXT = "NORMAL END"
 SH_SILENT = """# don't go on without NORMAL END

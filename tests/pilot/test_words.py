@@ -1,6 +1,6 @@
 import pytest
 
-from towline.pilot.node.words import WordSearch
+from towline.pilot.node.success.words import WordSearch
 
 
 @pytest.mark.parametrize(

@@ -8,7 +8,7 @@ import pytest
 
 from towline.batch.login_profile import after_profile
 from towline.programs.environment import Shell
-from towline.programs.login import after_login
+from towline.programs.profile.login import after_login
 from towline.protocol.base import Refusal
 
 PROFILE = """

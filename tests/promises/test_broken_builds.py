@@ -81,7 +81,7 @@ BROKEN = {
     ),
     "one copy counts": (
         *(4, "is whole only at", NARROW, fill_all_storage_but_its_own),
-        *("src/towline/coordinator/state/replication.py", "len(copying.done) >= self._needed", "True"),
+        *("src/towline/coordinator/state/storage/replication.py", "len(copying.done) >= self._needed", "True"),
     ),
     "an older checkpoint is restored": (
         *(4, "resumed from before", NARROW, kill_its_pilot),

@@ -12,11 +12,11 @@ from tests.simulation.links import Network
 from tests.simulation.rank_processes import RankProcesses
 from towline.host.tasks import watched
 from towline.pilot.fence import NoFence
-from towline.pilot.node.health import Health
 from towline.pilot.node.part_makers import PartMakers
 from towline.pilot.node.peer_connections import PeerConnections
 from towline.pilot.node.prefetch import RestorePrefetch
 from towline.pilot.node.resources import NodeResources
+from towline.pilot.node.watch.health import Health
 from towline.pilot.proxy.proxy import Proxy
 from towline.protocol.base import Digest, Endpoint
 from towline.protocol.identity import Identity

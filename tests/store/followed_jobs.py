@@ -5,11 +5,11 @@ from dataclasses import dataclass
 from blake3 import blake3
 
 from tests.support.job_graphs import Inode, Plain, clock
+from towline.chains.tree_follow import Merge
+from towline.chains.tree_history import Run, Tracked
 from towline.protocol.queue_job import Received
 from towline.store import tree as trees
 from towline.store.tree import Directory, Extent, File, HardLink, SubmitterPaths, Symlink, Tree
-from towline.store.tree_follow import Merge
-from towline.store.tree_history import Run, Tracked
 
 TOP = b"/run"
 

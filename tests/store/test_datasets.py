@@ -14,8 +14,8 @@ import pytest
 from tests.support.stores import Stores
 from towline.client.datasets import dataset_uses, survey_dataset
 from towline.coordinator.recounting import recount
+from towline.coordinator.state.chains.recounts import Recounted
 from towline.coordinator.state.instructions import RecountDataset
-from towline.coordinator.state.recounts import Recounted
 from towline.embedded import describe_local
 from towline.host import change_times
 from towline.host.home import Home

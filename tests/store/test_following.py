@@ -7,10 +7,10 @@ from msgspec.structs import replace
 
 from tests.store.followed_jobs import Queue
 from tests.support.job_graphs import TABLE, Inode, clock, draw_graph, expected, seeds
+from towline.chains import tree_history
+from towline.chains.tree_join import Join, Output
 from towline.protocol.base import Refusal
-from towline.store import tree_history
 from towline.store.tree import encode_tree
-from towline.store.tree_join import Join, Output
 from towline.store.tree_namespace import Namespace
 
 

@@ -2,10 +2,10 @@
 
 import pytest
 
-from towline.store import tree_join
+from towline.chains import tree_join
+from towline.chains.tree_join import Join, Output
 from towline.store.tree import Directory, File, Symlink, Tree
 from towline.store.tree_content import StoredContent
-from towline.store.tree_join import Join, Output
 from towline.store.tree_namespace import Namespace
 from towline.store.tree_patterns import Patterns
 

@@ -1,4 +1,4 @@
-"""A chain of legs that the last release has begun, whose inputs do not say who wrote what."""
+"""A chain of legs that a release has begun. In `1d6c495b` its inputs do not say who wrote what."""
 
 import json
 import subprocess
@@ -19,7 +19,7 @@ rm -f cold restart.*; echo $1 >restart.$1
 LOOK = "echo col[d] restart.*; cut -d ' ' -f 1 table"
 
 
-@pytest.mark.parametrize("commit", ["1d6c495b"])
+@pytest.mark.parametrize("commit", ["1d6c495b", "deaa6be6"])
 def test_the_rest_of_the_chain_and_its_followers_get_each_change_once(old, new, hurry, tmp_path):
     def sh(code):
         env = {**new.env, "PATH": f"{tmp_path}/stand-ins:/usr/bin:/bin"}
@@ -73,7 +73,7 @@ sbatch -Q -J leg$(($1 + 1)) leg $(($1 + 1))
 
 
 @pytest.mark.parametrize("removed", ["side1", "leg1"])
-@pytest.mark.parametrize("commit", ["1d6c495b"])
+@pytest.mark.parametrize("commit", ["1d6c495b", "deaa6be6"])
 def test_later_jobs_get_the_side_jobs_and_lack_the_checkpoints_from_before_the_upgrade(old, new, hurry, removed):
     def states():
         return {each["name"]: each["state"] for each in json.loads(old("status", "--json").stdout)}

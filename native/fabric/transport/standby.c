@@ -38,7 +38,7 @@ static int give_back_zeros(struct dl_phdr_info *object, size_t size, void *unuse
 }
 
 static void *stand_by(void *unused) {
-    SYS(prctl, PR_SET_NAME, "towline-standby"); /* pilot/node/progress.py knows it by that */
+    SYS(prctl, PR_SET_NAME, "towline-standby"); /* pilot/node/watch/progress.py knows it by that */
     dl_iterate_phdr(give_back_zeros, NULL);
     for (long nap_ns = LONGEST_NAP_NS;;) {
         bool has_moved = false;

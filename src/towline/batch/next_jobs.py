@@ -19,7 +19,6 @@ from towline.batch.own_options import combined, likeness_of, options_for, overri
 from towline.batch.plan import programs_for, queue_job, refuse_unknown_ranks
 from towline.batch.request import Request, take_options
 from towline.batch.script_uses import meaning_of_shared_id, names_run_by, shared_id_in
-from towline.batch.shells import command_for, interpreter_of, is_login, shell_among
 from towline.batch.variables import names_in_folders
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import JobSpec, Program
@@ -28,6 +27,7 @@ from towline.protocol.queue_calls import CALLER, SubmitCall
 from towline.protocol.queue_job import Queue
 from towline.protocol.settings import Submitter
 from towline.protocol.software import RUN_PATH, SCRIPT_FILE, SPARE_SCRIPT
+from towline.shell.shells import command_for, interpreter_of, is_login, shell_among
 
 _OF_THE_ARRAY = re.compile(r"SLURM_ARRAY_\w+|PBS_ARRAY\w+|TOWLINE_MEMBER")  # a member passes these on like its own
 OWN_SCRIPT = "TOWLINE_OWN_SCRIPT"  # holds the text of the caller's script, if `Caller.needs_own_script`

@@ -5,10 +5,10 @@ from collections.abc import Iterator, Mapping, Set
 from typing import NamedTuple
 
 from towline.batch.script_branches import unconditional, without_unused_fallbacks
-from towline.batch.shells import without_here_documents
 from towline.protocol.base import Refusal
 from towline.protocol.queue_commands import LAUNCHER
 from towline.protocol.queue_job import OPEN_SIZE_REMEDY
+from towline.shell.shells import without_here_documents
 
 _LAUNCH = re.compile(rf"\b(?P<name>{LAUNCHER.pattern})\b[\"']?(?=(?P<rest>[ \t].{{0,1000}}))")
 _BRACKETS = r"\((?:[^()]|\((?:[^()]|\((?:[^()]|\([^()]*+\))*+\))*+\))*+\)"

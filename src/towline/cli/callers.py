@@ -10,7 +10,7 @@ import stat
 import sys
 from pathlib import Path
 
-from towline.programs.shell_text import SHELL
+from towline.shell.shell_text import SHELL
 
 _FIRST_PRIVATE = 10  # a shell keeps its own descriptors from this number on
 

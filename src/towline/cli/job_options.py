@@ -16,8 +16,8 @@ from towline.client import Command, Job
 from towline.client.batch_jobs import with_own_directives
 from towline.client.job import REMOVED_SETTINGS
 from towline.programs.batch_script import has_directives
-from towline.programs.shell_text import code_lines, read_script
 from towline.protocol.queue_commands import LAUNCHER
+from towline.shell.shell_text import code_lines, read_script
 
 F = TypeVar("F", bound=Callable[..., Any])
 

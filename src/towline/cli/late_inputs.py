@@ -11,7 +11,7 @@ from towline.cli.common import as_ranges, note
 from towline.client import Client
 from towline.client.deliveries import may_be_delivered
 from towline.client.fetching.record import FetchedPaths, is_as, written_by_runs
-from towline.client.late_inputs import directories_below
+from towline.client.stale.late_inputs import directories_below
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.jobs import JobStatus
 from towline.store.api import StoreError

@@ -13,11 +13,11 @@ from pathlib import Path
 
 import click
 
+from towline.batch.launchers import mpiexec, srun
+from towline.batch.launchers.launcher_flags import Allocation, CannotHonour, NeedsFile, UnknownFlag, read_request
+from towline.batch.launchers.mpiexec_flags import flags_of
+from towline.batch.launchers.options import HINT, MOST_FILE_BYTES, Options
 from towline.client.job import Job
-from towline.pilot.lead.launcher_flags import Allocation, CannotHonour, NeedsFile, UnknownFlag, read_request
-from towline.pilot.lead.launchers import mpiexec, srun
-from towline.pilot.lead.launchers.mpiexec_flags import flags_of
-from towline.pilot.lead.launchers.options import HINT, MOST_FILE_BYTES, Options
 from towline.protocol.steps import StepRequest
 
 _RANKS = ("-n", "-np")

@@ -19,18 +19,18 @@ from towline.batch.directives import (
 from towline.batch.own_options import OPTION_FOR, likeness_of, override, own_lines, settled_by
 from towline.batch.plan import node_size, programs_for, queue_job, refuse_unknown_ranks
 from towline.batch.request import Request, take_options
-from towline.batch.shells import interpreter_of, is_login
 from towline.batch.variables import names_in_folders
 from towline.client.job import Job
 from towline.client.own_options import Settings, given_elsewhere, options_by_line, options_of, settings_in
 from towline.client.placeholders import Values
 from towline.programs.batch_script import find_script
-from towline.programs.login import after_login, of_a_new_login
-from towline.programs.shell_text import read_script
+from towline.programs.profile.login import after_login, of_a_new_login
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import Program
 from towline.protocol.own_options import FirstScript, Likeness
 from towline.protocol.queue_job import QueueJob
+from towline.shell.shell_text import read_script
+from towline.shell.shells import interpreter_of, is_login
 
 
 class SbatchJob(Job, kw_only=True):

@@ -11,6 +11,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from towline.batch.arrays import parse_array
+from towline.chains.tree_put import read_destination, read_put
 from towline.client.deliveries import delivery_for
 from towline.client.download import at_newest, open_snapshot
 from towline.client.job import Job
@@ -28,7 +29,6 @@ from towline.protocol.steps import AFTER
 from towline.store.api import Writer
 from towline.store.tree import Progress
 from towline.store.tree_in import TreeUploader, hash_files
-from towline.store.tree_put import read_destination, read_put
 
 _SUFFIX = "-branch"
 

@@ -9,7 +9,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterat
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, TypeVar
 
-from towline.client import download, late_inputs, looking, output, putting, rescue
+from towline.client import download, looking, output, putting, rescue
 from towline.client.batch_jobs import with_own_directives
 from towline.client.connection import Connection
 from towline.client.fetching.destination import Fetch
@@ -19,8 +19,9 @@ from towline.client.following import Following
 from towline.client.job import Job
 from towline.client.names import all_jobs, find_ids, find_jobs, listed, read_words
 from towline.client.output import Line, Restart
-from towline.client.rivals import Rivals
 from towline.client.session import Session, default_home, find_person
+from towline.client.stale import late_inputs
+from towline.client.stale.rivals import Rivals
 from towline.client.troubles import troubles
 from towline.host.home import Home
 from towline.host.tasks import batches

@@ -20,9 +20,9 @@ from towline.client.placeholders import fill
 from towline.host.text import read_text
 from towline.host.toml import read_toml
 from towline.programs.batch_script import find_script, has_directives
-from towline.programs.shell_text import SHELL
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import PROJECT_NAME
+from towline.shell.shell_text import SHELL
 
 D = TypeVar("D", "Command", "Job")
 

@@ -12,9 +12,9 @@ import shlex
 from collections.abc import Mapping
 from decimal import Decimal, InvalidOperation
 
-from towline.client.shell_quoting import keeps_quoted
 from towline.client.table import Column, column_name
 from towline.protocol.base import Refusal
+from towline.shell.shell_quoting import keeps_quoted
 
 Values = Mapping[str, str | None]  # None: the member's cell is empty
 

@@ -10,6 +10,7 @@ from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from towline.chains.tree_put import read_destination, read_put
 from towline.client import output
 from towline.client.download import open_snapshot
 from towline.client.put_places import PutPlaces, may_have_other_places, read_places
@@ -28,7 +29,6 @@ from towline.protocol.user_events import MAX_PUT_ENTRIES, UserEvent
 from towline.store.api import Writer
 from towline.store.tree import Progress
 from towline.store.tree_in import TreeUploader
-from towline.store.tree_put import read_destination, read_put
 
 _JOBS_AT_ONCE = 8
 _NAMES_SHOWN = 3

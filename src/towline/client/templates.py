@@ -7,8 +7,8 @@ from pathlib import Path
 
 from towline.batch.directives import directives_in
 from towline.client.placeholders import Values, columns_named_in, fill
-from towline.programs.shell_text import read_script
 from towline.protocol.base import Refusal
+from towline.shell.shell_text import read_script
 from towline.store.tree_in import Filled
 
 MAX_TEMPLATE_BYTES = 4 << 20

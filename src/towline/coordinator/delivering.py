@@ -7,7 +7,7 @@ from collections.abc import Callable
 import msgspec
 
 from towline.coordinator.state.core import Coordinator
-from towline.coordinator.state.deliveries import Slimmed
+from towline.coordinator.state.delivery.deliveries import Slimmed
 from towline.coordinator.state.instructions import DeliverFiles, SlimOutput
 from towline.coordinator.stores import Driver
 from towline.host.tasks import Tasks, together

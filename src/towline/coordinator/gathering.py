@@ -15,7 +15,10 @@ from weakref import WeakValueDictionary
 
 import msgspec
 
-from towline.coordinator.state.dependencies import Gathered
+from towline.chains.tree_follow import Comparing, Merge, fetched_tries, folders_lacked, refuse_if_named
+from towline.chains.tree_history import Tracked
+from towline.chains.tree_join import Join, Output
+from towline.coordinator.state.chains.dependencies import Gathered
 from towline.coordinator.state.instructions import Followed, GatherInputs, ReadAhead, Source
 from towline.coordinator.stores import Driver
 from towline.host.tasks import Tasks, together
@@ -29,9 +32,6 @@ from towline.store.api import Reader, StoreError
 from towline.store.client import StoreClient
 from towline.store.tree import File, SubmitterPaths, Tree, put_tree, read_tree
 from towline.store.tree_content import StoredContent
-from towline.store.tree_follow import Comparing, Merge, fetched_tries, folders_lacked, refuse_if_named
-from towline.store.tree_history import Tracked
-from towline.store.tree_join import Join, Output
 
 _JOBS_AT_ONCE = 8
 _OUTPUTS_AHEAD = 16

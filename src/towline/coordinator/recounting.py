@@ -5,8 +5,8 @@ import contextlib
 from collections import defaultdict
 from collections.abc import Sequence
 
+from towline.coordinator.state.chains.recounts import Recounted
 from towline.coordinator.state.instructions import RecountDataset
-from towline.coordinator.state.recounts import Recounted
 from towline.coordinator.stores import Driver
 from towline.host.tasks import Tasks, for_each, together
 from towline.net.network import Network

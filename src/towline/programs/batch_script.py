@@ -9,13 +9,13 @@ from pathlib import Path
 from typing import NamedTuple
 
 from towline.batch.directives import directives_in
-from towline.batch.shells import command_for, shell_among
+from towline.batch.launchers.launcher_flags import Allocation, CannotHonour, UnknownFlag, read_request
 from towline.host.elf import is_elf
-from towline.pilot.lead.launcher_flags import Allocation, CannotHonour, UnknownFlag, read_request
 from towline.programs.module_system import ModuleSystem
-from towline.programs.shell_text import read_script
 from towline.protocol.base import Refusal
 from towline.protocol.queue_commands import LAUNCHER, REFUSED, REFUSED_REMEDY
+from towline.shell.shell_text import read_script
+from towline.shell.shells import command_for, shell_among
 
 _COMMAND = re.compile(r"[ \t]*(?:(?:exec|time|if|!)[ \t]+|\w+=\$\()*(?:[^\s#=]*/)?([\w.]+)(?=[ \t]|$)(?![ \t]*[=(])")
 _LINE = re.compile(r"(?:.*\\\n)*+.*\n?")  # with those that continue it

@@ -13,10 +13,10 @@ from towline.programs.elf import follow_needs, is_static, linkage
 from towline.programs.machine import SETS_IDS, Machine
 from towline.programs.mpi import Evidence
 from towline.programs.python import Python, modules_in
-from towline.programs.shell_text import ShellReader, read_script, words_in
 from towline.programs.spare_commands import STANDARD_COMMANDS, commands_in_code
 from towline.protocol.base import Refusal
 from towline.protocol.software import SITES_COMMAND, SYSTEM_PATH
+from towline.shell.shell_text import ShellReader, read_script, words_in
 
 _PYTHON = re.compile(r"python(3[\d.]*)?")
 _PERL = re.compile(r"perl[\d.]*")

@@ -21,10 +21,9 @@ from towline.batch.script_uses import id_lines_of
 from towline.batch.variables import WITHOUT_VALUE
 from towline.host.elf import ELF_MAGIC, is_elf
 from towline.programs.launches import launches_in
-from towline.programs.login import of_a_new_login
-from towline.programs.profile_trials import learn_profile, login_shells_in
+from towline.programs.profile.login import of_a_new_login
+from towline.programs.profile.profile_trials import learn_profile, login_shells_in
 from towline.programs.queue_names import QueueNames
-from towline.programs.shell_text import read_script
 from towline.programs.text_inputs import text_inputs
 from towline.programs.tools import preloaded
 from towline.protocol.base import Refusal
@@ -49,6 +48,7 @@ from towline.protocol.settings import (
     withheld_remedy,
 )
 from towline.protocol.software import SYSTEM_PATH
+from towline.shell.shell_text import read_script
 
 # These can change a job's results or speed, so its record and --dry-run show them.
 _TUNING = re.compile(

@@ -8,8 +8,8 @@ from pathlib import Path
 
 from towline.batch.make_targets import MAKE
 from towline.batch.makefiles import INCLUDE
-from towline.programs.shell_text import read_script, words_in
 from towline.programs.text_inputs import small_files
+from towline.shell.shell_text import read_script, words_in
 
 _USUAL_NAME = re.compile(r"(GNUm|[Mm])akefile.*|.*\.mk")
 _NAMED = re.compile(r"""\s(?:-f *|--(?:make)?file[= ])["']?([\w./+-]+)""")

@@ -13,10 +13,10 @@ import subprocess
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 
-from towline.programs.login import variables_in
+from towline.programs.profile.login import variables_in
 from towline.programs.queue_names import is_shell_script
-from towline.programs.shell_text import COMMAND_START, ShellReader, read_script, words_in
 from towline.protocol.base import Refusal
+from towline.shell.shell_text import COMMAND_START, ShellReader, read_script, words_in
 
 _PATIENCE_S, _MOST_SCRIPTS = 600, 50
 _CALL = re.compile(rf"{COMMAND_START}\\?((?:module|ml)(?![^\s;|&])[^\n;&|<>()#`]*?)(?:\d?>|[;&|<()#`]|$)", re.MULTILINE)

@@ -7,10 +7,10 @@ import os
 import re
 from collections.abc import Callable
 
-from towline.batch.shells import without_here_documents
-from towline.programs.shell_text import COMMAND_START, SHELL, code_lines
 from towline.protocol.base import Refusal
 from towline.protocol.settings import MODULES_REMEDY
+from towline.shell.shell_text import COMMAND_START, SHELL, code_lines
+from towline.shell.shells import without_here_documents
 
 _CALL = re.compile(
     rf"{COMMAND_START}\\?(?:(module)(?:[ \t]+-\S+)*[ \t]+((?:try-)?(?:load|add)(?:-any)?|swap|sw|switch|restore)\b"

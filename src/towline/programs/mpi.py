@@ -16,10 +16,10 @@ from towline.host.elf import Loaded
 from towline.programs import parts
 from towline.programs.elf import OPEN_MPI_LIBRARY, Binary, LibraryPath, find_library
 from towline.programs.parts import Part
-from towline.programs.shell_text import COMMAND_START
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import BuiltWith, Mpi
 from towline.protocol.software import OPEN_MPI_COMPONENTS
+from towline.shell.shell_text import COMMAND_START
 
 # The components of Open MPI that a rank may load. The rest are for launchers, or for other networks.
 _COMPONENT = re.compile(

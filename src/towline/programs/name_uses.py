@@ -10,8 +10,8 @@ import re
 from collections.abc import Sequence
 
 from towline.programs.script_patterns import WORD, ScriptPatterns, with_known_values
-from towline.programs.shell_commands import outermost_commands
-from towline.programs.shell_text import LONGEST_LINE, code_lines, words_in
+from towline.shell.shell_commands import outermost_commands
+from towline.shell.shell_text import LONGEST_LINE, code_lines, words_in
 
 _VARIABLE = r"\$\d|\$\w+|\$?\{[^{}]*\}"
 _TEST = re.compile(rf"(?:\bif[ !]+)?(?:(?:\[\[?|\btest|\()[ !]*-(?P<kind>[aefrsw])|\bls|\bstat) +(?P<word>{WORD})")

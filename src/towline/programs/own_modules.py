@@ -7,7 +7,7 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 from towline.programs.python import PACKAGE_DIRS, Python
-from towline.programs.shell_text import read_script
+from towline.shell.shell_text import read_script
 
 _IMPORT = re.compile(r"(?:\bfrom|\bimport|(?<!\S)-m)\s+([\w.]+(?:(?: as \w+)?, *[\w.]+)*)")
 

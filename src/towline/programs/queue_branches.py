@@ -6,8 +6,8 @@ It follows `if`, `&&`, `||`, `exit` and `return`. Whatever it cannot follow coun
 import re
 from collections.abc import Callable
 
-from towline.batch.shells import without_here_documents
-from towline.programs.shell_commands import TOKEN
+from towline.shell.shell_commands import TOKEN
+from towline.shell.shells import without_here_documents
 
 # Whether a simple command succeeds outside a queue. None if that is not known.
 Outcome = Callable[[str], bool | None]

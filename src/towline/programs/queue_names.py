@@ -15,12 +15,12 @@ from pathlib import Path
 
 from towline.programs.data_names import lookup_by_data, variables_from_data
 from towline.programs.queue_branches import reachable
-from towline.programs.shell_commands import Command, outermost_commands
-from towline.programs.shell_text import COMMAND_START, SHELL, code_lines, read_script
 from towline.programs.text_inputs import text_inputs
 from towline.protocol.base import Refusal
 from towline.protocol.queue_variables import QUEUE_VARIABLE, SIGN_OF_A_QUEUE, queue_of, queue_remedy
 from towline.protocol.software import SYSTEM_PATH
+from towline.shell.shell_commands import Command, outermost_commands
+from towline.shell.shell_text import COMMAND_START, SHELL, code_lines, read_script
 
 _NAME = rf"\b(?P<name>{QUEUE_VARIABLE.pattern})\b"
 _WORD = rf"""["']?\w?\$\{{?{_NAME}(?::?-)?\}}?["']?"""

@@ -19,12 +19,12 @@ from towline.programs.modules import ModuleCalls, sets_up_modules
 from towline.programs.mpi import Evidence, has_mpi_inside, spelt_out_in
 from towline.programs.own_modules import own_imports
 from towline.programs.python import modules_in
-from towline.programs.shell_text import COMMAND_START, LONGEST_LINE, SHELL, code_lines, read_script, words_in
 from towline.programs.step_programs import add_step_programs
 from towline.programs.vendor import suits_any_vendor
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import WRITABLE_VARIABLE, BuiltWith, Mpi, Program
 from towline.protocol.software import SITES_COMMAND
+from towline.shell.shell_text import COMMAND_START, LONGEST_LINE, SHELL, code_lines, read_script, words_in
 
 # These run what their arguments name, and are taken from where they are installed.
 _INTERPRETER = re.compile(r"(python|pypy|perl|ruby|julia|Rscript|bash|dash|sh|zsh|ksh|t?csh|env)[\d.]*")

@@ -13,8 +13,8 @@ from dataclasses import dataclass, field, replace
 from itertools import chain, islice, repeat, takewhile
 from typing import NamedTuple
 
-from towline.programs.shell_branches import branches_of
-from towline.programs.shell_text import LONGEST_LINE, SHELL, code_lines
+from towline.shell.shell_branches import branches_of
+from towline.shell.shell_text import LONGEST_LINE, SHELL, code_lines
 from towline.store.tree import Lister
 
 WORD = r"[^\s;&|()<>`]+"

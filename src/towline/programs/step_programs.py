@@ -21,10 +21,10 @@ from towline.programs.bundle import Bundle
 from towline.programs.elf import OPEN_MPI_LIBRARY, Binary, LibraryPath, find_library, follow_needs, linkage
 from towline.programs.machine import Machine
 from towline.programs.mpi import Evidence, spelt_out_in
-from towline.programs.shell_text import ShellReader, read_script, words_in
 from towline.programs.text_inputs import text_inputs
 from towline.protocol.base import Refusal
 from towline.protocol.software import SYSTEM_PATH
+from towline.shell.shell_text import ShellReader, read_script, words_in
 
 _MOST_BYTES = 1 << 30  # of all such programs together
 _MOST_NAMES = 2_000  # that are looked at below one path

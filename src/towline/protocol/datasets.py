@@ -3,7 +3,8 @@
 1. The client has one server of each site that holds the dataset *survey* it: list it, and hash what has changed.
 2. It joins the sites' lists. For each file that too few sites have, it has a holder write the content to the stores.
 3. It stores the joined list as a manifest, which is made durable with the inputs. That fixes the job's version.
-   For a job that takes its version from another, the coordinator repeats the survey: `coordinator/state/recounts.py`.
+   For a job that takes its version from another, the coordinator repeats the survey:
+   `coordinator/state/chains/recounts.py`.
 4. A node shows those files among the job's own, and asks its site's server for each piece that a process reads.
 """
 

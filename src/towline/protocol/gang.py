@@ -197,10 +197,10 @@ class Search(Message):
     """-> set[Printer]: who has printed the text as whole words on that node, since the model's start."""
 
     text: str
-    traced: str = ""  # see pilot/lead/traces.py
+    traced: str = ""  # see pilot/lead/success/traces.py
 
 
-Printer = Literal["a rank", "the model"]  # see pilot/lead/success.py
+Printer = Literal["a rank", "the model"]  # see pilot/lead/success/check.py
 
 
 class SearchBeforeStart(Message):

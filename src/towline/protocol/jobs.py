@@ -156,7 +156,7 @@ class JobSpec(Record):
     inherited_deliveries: list[Delivery] | msgspec.UnsetType = msgspec.UNSET
     datasets: list[DatasetUse] = []
     submitted_inputs: Digest | None = None  # set once `needs` are met, when `inputs` gains the files that it takes
-    # The coordinator sets these three for a rerun. See `coordinator/state/legs.py`.
+    # The coordinator sets these three for a rerun. See `coordinator/state/chains/legs.py`.
     awaits_repeats: dict[JobId, JobId] = {}  # those of `needs` that a job is yet to submit again, each with that job
     keeps_inputs: bool = False  # it has all its files, and waits for `needs` only to deliver after them
     replaces_deliveries_of: list[tuple[int, int]] = []  # spans of ids, each without its end

@@ -9,7 +9,7 @@ A job's level is fixed at its first launch, and stored. The proxy's parts read i
 """
 
 FIRST_LEVEL = 0  # of `e28670a`, which stored none
-LEVEL = 6  # of this release
+LEVEL = 7  # of this release
 
 
 class Since:
@@ -76,7 +76,7 @@ class Since:
     STACKS = 5  # a process shows the proxy its threads' registers when it is parked, and before it dies of a fault
     ADDRESSES_BY_NODE = 5  # the file `addresses` has an entry for each node, not for each rank
 
-    # Level 6 is this release's.
+    # Level 6 is that of `deaa6be6`.
     COUNTED_DEPENDENCIES = 6  # a call of sbatch is refused if its members would depend on too many jobs
     FIRST_MEMBERS_ID = 6  # an array's first member knows itself by another id than the array's
     OWN_LINES_OF_LEGS = 6  # a leg that an earlier release queued has the check and commands of its #TOWLINE lines
@@ -87,3 +87,5 @@ class Since:
     ID_SHARES = 6  # a process takes its ids from its node's share, if the node has no generation of its own
     JUDGED_MODES_AND_NAMES = 6  # a mode, time or old name outside is judged, as is the name of an abstract socket
     SERIAL_LEGS = 6  # a process says which program it runs, and the last leg of one must give the success text
+
+    # Level 7 is this release's.

@@ -17,7 +17,7 @@ from towline.protocol.jobs import JobSpec, Stored
 from towline.protocol.levels import FIRST_LEVEL
 from towline.protocol.progress import PrintedLine
 from towline.protocol.steps import MAIN, Span, spans_of
-from towline.protocol.transfers import Urgency
+from towline.protocol.transfers import Priority, Urgency
 from towline.protocol.user_events import Position, UserEvent
 
 
@@ -101,6 +101,7 @@ class TakeCut(Message):
     # For a move: the proxy that each node's ranks are to go to.
     next_nodes: list[Endpoint] = []
     urgency: Urgency = Urgency.PERIODIC
+    priority: Priority = Priority()
     head_start_s: float = 0.0  # for a move: the ranks first run on for so long, while their present state is copied
     boundary_within_s: float = 0.0  # it waits so long for a boundary between steps, and then holds the next one's start
     events: list[UserEvent] = []  # as in `Unpark`, since it too ends a cut that has left the ranks parked

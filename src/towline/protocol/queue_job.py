@@ -98,7 +98,7 @@ class QueueJob(Record, omit_defaults=True):
     # For a job with a dependency: what the submitted directory, and each folder of `--writes`, has had from other jobs.
     received: list[Received] = []
     # The coordinator sets this once the job's inputs hold those changes, which earlier releases did not. It has the
-    # side jobs that had yet to end then, as in `spans_of`. See `coordinator/state/followed.py`.
+    # side jobs that had yet to end then, as in `spans_of`. See `coordinator/state/chains/followed.py`.
     beside: list[tuple[int, int]] | None = None
     failed_beside: list[tuple[int, int]] = []  # likewise, those that had not completed, and may yet be rerun
     # The rest is set if another job has submitted this one, with `sbatch` or `qsub`.

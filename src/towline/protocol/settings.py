@@ -59,7 +59,7 @@ class Submitter(Record):
     watches_python: bool = False  # see pilot/software/in_python.py. A job from before that meets no new check
     watches_modules: bool = False  # its scripts name `module load` where it may never run
     array: list[int] = []  # the number of members, the first and the last
-    withheld_stdin: str = ""  # why the job lacks what may have been its input. See pilot/node/withheld_stdin.py
+    withheld_stdin: str = ""  # why the job lacks what may have been its input. See pilot/node/scripts/withheld_stdin.py
     # If its scripts name `sbatch` or `qsub`: the variables of a new login, for a job that they submit without theirs,
     # and those of `JobSpec.env` that came from the submitter's shell, which such a job lacks.
     login_env: dict[bytes, bytes] | None = None

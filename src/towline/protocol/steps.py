@@ -111,7 +111,7 @@ class Inherited(Record):
     soft_limits: dict[int, int]  # by RLIMIT number
     has_input: bool  # its stdin is neither /dev/null nor withheld
     joins_outputs: bool  # its stdout and stderr lead to one place, so each rank gets one pipe for both
-    has_withheld_input: bool = False  # so the ranks get that in its place: see pilot/node/withheld_stdin.py
+    has_withheld_input: bool = False  # so the ranks get that in its place: see pilot/node/scripts/withheld_stdin.py
 
 
 class Step(Record, dict=True):

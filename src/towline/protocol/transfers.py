@@ -15,6 +15,14 @@ class Urgency(enum.IntEnum):
     REPAIR = 4
 
 
+class Priority(msgspec.Struct, frozen=True):
+    """Orders the transfers of one urgency. A cut's write and its copy each have one."""
+
+    due_in_s: float | None = None  # counted from when this is sent, since clocks differ
+    worth_s: float = 0.0  # the slot-seconds that are lost if it is late
+    size_bytes: int = 0  # as expected; 0 if nobody knows
+
+
 class Bulk(msgspec.Struct, frozen=True):
     """What gateways are told of a connection between two sites' stores."""
 

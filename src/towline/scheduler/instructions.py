@@ -7,7 +7,7 @@ copied and committed after its ranks are gone. The scheduler places no job while
 """
 
 from towline.protocol.base import JobId, PilotId, Record
-from towline.protocol.transfers import Urgency
+from towline.protocol.transfers import Priority, Urgency
 from towline.scheduler.events import Share
 
 
@@ -62,6 +62,7 @@ class CutJob(Record):
     stay_parked: bool
     why: str
     urgency: Urgency = Urgency.PERIODIC  # of the write, and of the copy
+    priority: Priority = Priority()
     request: int = 0  # the answer repeats it
     head_start_s: float = 0.0  # as in TakeCut
     at_boundary: bool = False  # it answers a JobAtBoundary
@@ -83,6 +84,7 @@ class CopyCut(Record):
     cut: int
     copy_to: list[str]
     urgency: Urgency = Urgency.RESTART
+    priority: Priority = Priority()
 
 
 class CancelCopy(Record):

@@ -17,6 +17,7 @@ from dataclasses import dataclass
 
 import msgspec
 
+from towline.chains.tree_history import look_of
 from towline.client.fetching.inherited import Gap, appenders, gap_in, has_had_other_try, lack_at
 from towline.client.fetching.receipts import Had
 from towline.client.fetching.record import Descent, Record, is_as
@@ -31,7 +32,6 @@ from towline.store.tree import (
     is_within,
     parents_of,
 )
-from towline.store.tree_history import look_of
 from towline.store.tree_patterns import Patterns
 
 UNREACHED = b"outside"  # the folder for what the job wrote to a target that none of its links leads to any more

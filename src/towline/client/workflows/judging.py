@@ -7,8 +7,8 @@ import os
 from collections.abc import Callable, Sequence
 
 from towline.client.client import Client
-from towline.client.listings import shape_of
-from towline.client.rivals import Rivals
+from towline.client.stale.listings import shape_of
+from towline.client.stale.rivals import Rivals
 from towline.client.workflows.ledger import Entry, Ledger
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.jobs import ENDED, JobStatus

@@ -65,7 +65,7 @@ class Cursor(Record, kw_only=True):
 class Ledger:
     def __init__(self, path: Path) -> None:
         self._path, self._open, self._ended = path, path / "open", path / "ended"
-        self.rivals = path / "rivals"  # see client/rivals.py
+        self.rivals = path / "rivals"  # see client/stale/rivals.py
         for folder in (path, self._open, self._ended):
             folder.mkdir(0o700, parents=True, exist_ok=True)
 

@@ -13,10 +13,10 @@ import zlib
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from towline.programs.login import after_login
-from towline.programs.shell_text import code_lines, read_script, words_in
+from towline.programs.profile.login import after_login
 from towline.protocol.base import Refusal
 from towline.protocol.software import SITES_COMMAND
+from towline.shell.shell_text import code_lines, read_script, words_in
 
 CYLC_PYTHON_VARIABLE = "TOWLINE_CYLC_PYTHON"  # `cylc_runner` sets it
 CYLC_STATUS_FILES = "log/job/*/*/*/job.status"

@@ -14,8 +14,8 @@ from towline.coordinator.state.context import Context
 from towline.coordinator.state.instructions import Log
 from towline.coordinator.state.lifecycle import Lifecycle
 from towline.coordinator.state.records import Job
-from towline.coordinator.state.retention import counted_roots
 from towline.coordinator.state.sizes import SIZES
+from towline.coordinator.state.storage.retention import counted_roots
 from towline.coordinator.state.story import page_keys
 from towline.coordinator.state.tables import encode
 from towline.protocol.base import JobId

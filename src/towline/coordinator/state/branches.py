@@ -11,7 +11,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from towline.coordinator.state.context import Context
-from towline.coordinator.state.inherited_deliveries import inherited_by
+from towline.coordinator.state.delivery.inherited_deliveries import inherited_by
 from towline.coordinator.state.machine.events import Branched
 from towline.coordinator.state.records import BranchPoint, Checkpoint, Job
 from towline.coordinator.state.tied_events import puts_tied_to

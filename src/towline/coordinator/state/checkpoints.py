@@ -18,7 +18,7 @@ from towline.coordinator.state.incarnations import Incarnations
 from towline.coordinator.state.machine import events
 from towline.coordinator.state.machine.bookkeeping import can_adopt
 from towline.coordinator.state.records import Candidate, Job
-from towline.coordinator.state.replication import Copying, Replication
+from towline.coordinator.state.storage.replication import Copying, Replication
 from towline.protocol.base import JobId
 from towline.protocol.orders import CutFailed, CutStored
 from towline.protocol.stops import Displaced, StorageTrouble

@@ -16,10 +16,10 @@ from dataclasses import dataclass
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from towline.coordinator.state.agents import CLOCK_DRIFT
 from towline.coordinator.state.catalog import Label, Numbers, number_of
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.instructions import Batch
+from towline.coordinator.state.nodes.agents import CLOCK_DRIFT
 from towline.coordinator.state.records import Job
 from towline.coordinator.state.removals import end_of, newest_removed
 from towline.coordinator.state.sizes import SIZES

@@ -11,7 +11,7 @@ in the same way: its next checkpoint leaves it parked. If that cannot count, the
 
 from towline.coordinator.state.checkpoints import Checkpoints
 from towline.coordinator.state.context import Context
-from towline.coordinator.state.delivery_pace import DeliveryPace
+from towline.coordinator.state.delivery.delivery_pace import DeliveryPace
 from towline.coordinator.state.incarnations import Incarnations
 from towline.coordinator.state.machine import events
 from towline.coordinator.state.records import Job

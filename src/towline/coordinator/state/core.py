@@ -10,27 +10,27 @@ records.
 import math
 from collections.abc import Mapping
 
-from towline.coordinator.state.agents import Agents
 from towline.coordinator.state.archiving import Archiving
 from towline.coordinator.state.baselines import recall_older_jobs
+from towline.coordinator.state.chains.dependencies import Gathered
+from towline.coordinator.state.chains.queue_calls import QueueCalls
+from towline.coordinator.state.chains.recounts import Recounted, Recounts
 from towline.coordinator.state.clock_steps import follow_step_back
 from towline.coordinator.state.committed_statuses import CommittedStatuses
 from towline.coordinator.state.context import Context
-from towline.coordinator.state.dependencies import Gathered
 from towline.coordinator.state.experience import Experience
 from towline.coordinator.state.fencing import Fencing
 from towline.coordinator.state.instructions import AnnounceHalt, AnswerSubmission, Batch, Log, Resign
 from towline.coordinator.state.lifecycle import Lifecycle
-from towline.coordinator.state.pilots import Pilots
-from towline.coordinator.state.queue_calls import QueueCalls
-from towline.coordinator.state.recounts import Recounted, Recounts
-from towline.coordinator.state.replication import Replication
-from towline.coordinator.state.retention import Retention
+from towline.coordinator.state.nodes.agents import Agents
+from towline.coordinator.state.nodes.pilots import Pilots
 from towline.coordinator.state.rollback import RollbackRecovery
-from towline.coordinator.state.room import Room
-from towline.coordinator.state.site_saves import save_work
-from towline.coordinator.state.store_check import StoreCheck
-from towline.coordinator.state.store_maintenance import StoreMaintenance
+from towline.coordinator.state.storage.replication import Replication
+from towline.coordinator.state.storage.retention import Retention
+from towline.coordinator.state.storage.room import Room
+from towline.coordinator.state.storage.site_saves import save_work
+from towline.coordinator.state.storage.store_check import StoreCheck
+from towline.coordinator.state.storage.store_maintenance import StoreMaintenance
 from towline.coordinator.state.submissions import Submissions
 from towline.coordinator.state.tables import Tables
 from towline.coordinator.state.traffic import Traffic

@@ -7,7 +7,7 @@ from towline.coordinator.state.early_launches import EarlyLaunches
 from towline.coordinator.state.launches import launch_of
 from towline.coordinator.state.machine.actions import Order
 from towline.coordinator.state.records import IncarnationRecord, Job
-from towline.coordinator.state.replication import Replication
+from towline.coordinator.state.storage.replication import Replication
 from towline.coordinator.state.tied_events import awaited_signal, due_events
 from towline.protocol.delivery import DeliveryTerms
 from towline.protocol.orders import AwaitHandlers, Launch, LeadOrder, Stop, TakeCut, Terminate, Unpark

@@ -12,7 +12,7 @@ from math import inf
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.launches import assignments, launch_of, next_epoch
 from towline.coordinator.state.records import IncarnationRecord, Job
-from towline.coordinator.state.replication import Replication
+from towline.coordinator.state.storage.replication import Replication
 from towline.protocol.base import Digest, Endpoint, Incarnation, JobId
 from towline.protocol.jobs import Stored
 from towline.protocol.orders import Assignment, EarlyLaunch

@@ -12,18 +12,18 @@ from math import inf
 
 from towline.coordinator.state import baselines
 from towline.coordinator.state.accounts import charge, held_until_at, slots_by_site
-from towline.coordinator.state.agents import Agents, Fences
-from towline.coordinator.state.blame import Blame
 from towline.coordinator.state.context import Context, Stopwatch, Transition
 from towline.coordinator.state.dispatch import Dispatch
 from towline.coordinator.state.early_launches import EarlyLaunches
 from towline.coordinator.state.launches import assignments, next_epoch
 from towline.coordinator.state.machine import events
 from towline.coordinator.state.machine.actions import Order
+from towline.coordinator.state.nodes.agents import Agents, Fences
+from towline.coordinator.state.nodes.blame import Blame
+from towline.coordinator.state.nodes.sick_nodes import SickNodes
+from towline.coordinator.state.nodes.slow_nodes import SlowNodes
 from towline.coordinator.state.records import IncarnationRecord, Job, Pilot
-from towline.coordinator.state.replication import Replication
-from towline.coordinator.state.sick_nodes import SickNodes
-from towline.coordinator.state.slow_nodes import SlowNodes
+from towline.coordinator.state.storage.replication import Replication
 from towline.protocol import stops
 from towline.protocol.base import Incarnation, JobId, PilotId
 from towline.protocol.causes import CutProblem, NetworkFault, NodeUnavailable, OutputNotStored, PilotEnded, Stall

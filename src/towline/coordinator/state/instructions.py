@@ -7,6 +7,7 @@ it are committed and the term is confirmed. So nobody ever sees the effect of so
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
+from towline.chains.tree_history import Run
 from towline.protocol.base import Digest, JobId, Refusal
 from towline.protocol.delivery import Round, Target
 from towline.protocol.jobs import DatasetUse, InputFrom, JobSpec, JobStatus, Stored
@@ -15,7 +16,6 @@ from towline.protocol.queue_job import Received
 from towline.protocol.site import ReleasePilot, RequestPilot
 from towline.protocol.store import Halt
 from towline.protocol.transfers import Urgency
-from towline.store.tree_history import Run
 
 SiteOrder = RequestPilot | ReleasePilot | Order
 

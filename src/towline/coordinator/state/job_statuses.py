@@ -10,7 +10,7 @@ from towline.coordinator.state.context import Context
 from towline.coordinator.state.lifecycle import Lifecycle
 from towline.coordinator.state.machine import timesheets
 from towline.coordinator.state.records import Job
-from towline.coordinator.state.replication import Replication
+from towline.coordinator.state.storage.replication import Replication
 from towline.protocol import waits
 from towline.protocol.call_status import CallStatus
 from towline.protocol.jobs import JobCause, JobSpec, JobState, JobStatus

@@ -6,8 +6,8 @@ A checkpoint that no site has is set aside, and nothing is deleted, since the di
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.machine import events
 from towline.coordinator.state.records import Job
-from towline.coordinator.state.replication import Replication
-from towline.coordinator.state.store_maintenance import StoreMaintenance
+from towline.coordinator.state.storage.replication import Replication
+from towline.coordinator.state.storage.store_maintenance import StoreMaintenance
 from towline.coordinator.state.tied_events import due_events, lost_tie
 from towline.protocol.base import Digest
 from towline.protocol.stops import DataDestroyed, TieLost

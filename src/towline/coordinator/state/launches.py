@@ -5,9 +5,9 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from towline.batch.earlier_chains import with_own_lines
-from towline.coordinator.state.networks import network_for
+from towline.coordinator.state.nodes.networks import network_for
 from towline.coordinator.state.records import Job
-from towline.coordinator.state.replication import Replication
+from towline.coordinator.state.storage.replication import Replication
 from towline.coordinator.state.tables import Tables
 from towline.protocol.base import Incarnation
 from towline.protocol.levels import Since

@@ -3,27 +3,27 @@
 import itertools
 from collections.abc import Callable
 
-from towline.coordinator.state.agents import Agents
 from towline.coordinator.state.baselines import command_of
+from towline.coordinator.state.chains.dependencies import Dependencies
 from towline.coordinator.state.checkpoints import Checkpoints
 from towline.coordinator.state.context import Context, Transition
 from towline.coordinator.state.controls import Controls
-from towline.coordinator.state.deliveries import Deliveries
-from towline.coordinator.state.delivery_pace import DeliveryPace
-from towline.coordinator.state.dependencies import Dependencies
+from towline.coordinator.state.delivery.deliveries import Deliveries
+from towline.coordinator.state.delivery.delivery_pace import DeliveryPace
 from towline.coordinator.state.incarnations import Incarnations
 from towline.coordinator.state.job_states import Ended, Terminating
 from towline.coordinator.state.launch_data import LaunchData
 from towline.coordinator.state.machine import events
 from towline.coordinator.state.machine.actions import Duty, actions
+from towline.coordinator.state.nodes.agents import Agents
 from towline.coordinator.state.obstacles import Obstacles
 from towline.coordinator.state.outcomes import Outcomes
 from towline.coordinator.state.records import Job, ProviderFailure
-from towline.coordinator.state.replication import Replication
-from towline.coordinator.state.retention import Retention
 from towline.coordinator.state.sizes import SIZES
 from towline.coordinator.state.standstills import Standstills
-from towline.coordinator.state.store_maintenance import StoreMaintenance
+from towline.coordinator.state.storage.replication import Replication
+from towline.coordinator.state.storage.retention import Retention
+from towline.coordinator.state.storage.store_maintenance import StoreMaintenance
 from towline.coordinator.state.story import MAX_LINE_CHARS, read_story
 from towline.coordinator.state.terminations import Terminations
 from towline.coordinator.state.turns import take_first

@@ -1,17 +1,17 @@
 """Why a job must not be placed now. The scheduler is told, and requests no pilots for such a job."""
 
+from towline.coordinator.state.chains.dependencies import Dependencies
+from towline.coordinator.state.chains.throttles import Throttles
 from towline.coordinator.state.checkpoints import Checkpoints
 from towline.coordinator.state.context import Context, Transition
-from towline.coordinator.state.delivery_pace import DeliveryPace
-from towline.coordinator.state.dependencies import Dependencies
+from towline.coordinator.state.delivery.delivery_pace import DeliveryPace
 from towline.coordinator.state.epochs import EpochBlocks
 from towline.coordinator.state.incarnations import Incarnations
 from towline.coordinator.state.launch_data import LaunchData
 from towline.coordinator.state.machine.events import RanksGone
 from towline.coordinator.state.outcomes import Outcomes
 from towline.coordinator.state.records import Job
-from towline.coordinator.state.replication import Replication
-from towline.coordinator.state.throttles import Throttles
+from towline.coordinator.state.storage.replication import Replication
 from towline.protocol import waits
 from towline.protocol.base import JobId
 from towline.protocol.causes import Breakage

@@ -5,7 +5,7 @@ from towline.coordinator.state.incarnations import Incarnations
 from towline.coordinator.state.launch_data import LaunchData
 from towline.coordinator.state.machine import events
 from towline.coordinator.state.records import Job
-from towline.coordinator.state.replication import Copying, Replication
+from towline.coordinator.state.storage.replication import Copying, Replication
 from towline.protocol import stops, waits
 from towline.protocol.base import Digest, JobId
 from towline.protocol.causes import OutputNotStored, Stall

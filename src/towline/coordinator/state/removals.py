@@ -4,8 +4,8 @@ They also keep their places in their chains, since a rerun may replace what they
 They are stored in pages of neighbouring ids, so that the removal of a large array writes few records.
 """
 
+from towline.coordinator.state.chains.followed import kin_of, submitter_of
 from towline.coordinator.state.context import Context
-from towline.coordinator.state.followed import kin_of, submitter_of
 from towline.coordinator.state.job_states import Ended
 from towline.coordinator.state.records import Job
 from towline.coordinator.state.tables import Tables

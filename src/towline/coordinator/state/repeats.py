@@ -4,7 +4,7 @@ from collections import deque
 from collections.abc import Sequence
 
 from towline.coordinator.state.context import Context
-from towline.coordinator.state.retention import submission_name
+from towline.coordinator.state.storage.retention import submission_name
 from towline.protocol.base import JobId
 
 MOST_REMEMBERED = 10_000  # a copy lives only until its silent connection is dropped, some seconds later

@@ -24,10 +24,10 @@ import secrets
 
 from msgspec.structs import replace
 
-from towline.coordinator.state.agents import CLOCK_DRIFT
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.identity import RecordsIdentity
 from towline.coordinator.state.instructions import AnnounceHalt, Log
+from towline.coordinator.state.nodes.agents import CLOCK_DRIFT
 from towline.protocol.base import Refusal
 from towline.protocol.site import SiteHello
 from towline.protocol.store import Halt, Usage

@@ -4,12 +4,12 @@ It also has the line that each live job has last printed. That changes too often
 wait for the job, and the agents repeat it to a new leader. It is stored once the ranks stop or stand still.
 """
 
-from towline.coordinator.state.agents import Agents
 from towline.coordinator.state.context import Context
-from towline.coordinator.state.delivery_pace import DeliveryPace
+from towline.coordinator.state.delivery.delivery_pace import DeliveryPace
 from towline.coordinator.state.incarnations import Active, Incarnations
 from towline.coordinator.state.job_states import Queued
 from towline.coordinator.state.machine import events
+from towline.coordinator.state.nodes.agents import Agents
 from towline.coordinator.state.records import Job
 from towline.protocol import waits
 from towline.protocol.base import JobId

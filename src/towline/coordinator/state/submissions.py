@@ -13,13 +13,14 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from towline.coordinator.state.admission import check_deliveries, check_key, check_specs
+from towline.coordinator.state.chains.followed import has_settled
+from towline.coordinator.state.chains.legs import needing
+from towline.coordinator.state.chains.recounts import Recounts
 from towline.coordinator.state.context import Context
-from towline.coordinator.state.deliveries import first_record
-from towline.coordinator.state.followed import has_settled
+from towline.coordinator.state.delivery.deliveries import first_record
 from towline.coordinator.state.instructions import AnswerSubmission
 from towline.coordinator.state.job_states import Queued
 from towline.coordinator.state.keys import fingerprint, refuse_incomparable, require_repeat
-from towline.coordinator.state.legs import needing
 from towline.coordinator.state.lifecycle import describe, introduce
 from towline.coordinator.state.machine.events import (
     Branched,
@@ -30,10 +31,9 @@ from towline.coordinator.state.machine.events import (
     RerunMade,
 )
 from towline.coordinator.state.records import Job, Submission
-from towline.coordinator.state.recounts import Recounts
 from towline.coordinator.state.repeats import Repeats
-from towline.coordinator.state.replication import Copying, Replication
-from towline.coordinator.state.retention import Retention, key_of_call, submission_name
+from towline.coordinator.state.storage.replication import Copying, Replication
+from towline.coordinator.state.storage.retention import Retention, key_of_call, submission_name
 from towline.coordinator.state.story import page_keys
 from towline.coordinator.state.tied_events import inherited_puts
 from towline.protocol.api import roots_of

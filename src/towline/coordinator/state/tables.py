@@ -14,7 +14,7 @@ from towline.coordinator.state.archived_roots import ArchivedRoots
 from towline.coordinator.state.catalog import Catalog, Label
 from towline.coordinator.state.earlier_records import convert_job
 from towline.coordinator.state.job_index import JobIndex
-from towline.coordinator.state.pilot_rows import decode_pilot, encode_pilot
+from towline.coordinator.state.nodes.pilot_rows import decode_pilot, encode_pilot
 from towline.coordinator.state.records import (
     RECORDS_VERSION,
     Account,

@@ -9,7 +9,7 @@ from itertools import permutations
 
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.records import TrafficSample
-from towline.coordinator.state.replication import Replication
+from towline.coordinator.state.storage.replication import Replication
 from towline.protocol.timeline import LinkTraffic
 
 MAX_SAMPLES = 4000

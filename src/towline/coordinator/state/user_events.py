@@ -17,10 +17,10 @@ from towline.coordinator.state.context import Context, Stopwatch
 from towline.coordinator.state.incarnations import Incarnations
 from towline.coordinator.state.lost_work import CatchingUp
 from towline.coordinator.state.machine import events
-from towline.coordinator.state.put_copies import PutCopies
 from towline.coordinator.state.records import IncarnationRecord, Job
-from towline.coordinator.state.replication import Replication
-from towline.coordinator.state.retention import Retention
+from towline.coordinator.state.storage.put_copies import PutCopies
+from towline.coordinator.state.storage.replication import Replication
+from towline.coordinator.state.storage.retention import Retention
 from towline.coordinator.state.tied_events import (
     awaited_signal,
     due_events,

@@ -7,19 +7,19 @@ from msgspec.structs import replace
 from towline.coordinator.state import branches
 from towline.coordinator.state.accounts import slot_hours
 from towline.coordinator.state.admission import check_branch, check_key, check_priority, check_put, check_sites
-from towline.coordinator.state.agents import Agents
+from towline.coordinator.state.chains.dependencies import check_needs
+from towline.coordinator.state.chains.legs import may_outlast_cancel, specs_for_rerun, without_descendants
+from towline.coordinator.state.chains.queue_calls import QueueCalls
+from towline.coordinator.state.chains.removed_side_jobs import side_jobs_to_keep
 from towline.coordinator.state.committed_statuses import CommittedStatuses
 from towline.coordinator.state.context import Context
-from towline.coordinator.state.dependencies import check_needs
-from towline.coordinator.state.legs import may_outlast_cancel, specs_for_rerun, without_descendants
 from towline.coordinator.state.lifecycle import Lifecycle
 from towline.coordinator.state.machine import events
-from towline.coordinator.state.queue_calls import QueueCalls
+from towline.coordinator.state.nodes.agents import Agents
 from towline.coordinator.state.records import Job
 from towline.coordinator.state.removals import forget_old_removals, note_removal
-from towline.coordinator.state.removed_side_jobs import side_jobs_to_keep
-from towline.coordinator.state.replication import Replication
-from towline.coordinator.state.retention import Retention, submission_name
+from towline.coordinator.state.storage.replication import Replication
+from towline.coordinator.state.storage.retention import Retention, submission_name
 from towline.coordinator.state.story import read_story
 from towline.coordinator.state.submissions import Submissions
 from towline.coordinator.state.timelines import timeline

@@ -2,15 +2,15 @@
 
 import msgspec
 
-from towline.coordinator.state import networks
 from towline.coordinator.state.accounts import slots_by_site
-from towline.coordinator.state.agents import Agents
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.job_statuses import JobStatuses
 from towline.coordinator.state.lifecycle import Lifecycle
+from towline.coordinator.state.nodes import networks
+from towline.coordinator.state.nodes.agents import Agents
 from towline.coordinator.state.records import Job, Pilot, Site
-from towline.coordinator.state.replication import Replication
 from towline.coordinator.state.sizes import SIZES
+from towline.coordinator.state.storage.replication import Replication
 from towline.coordinator.state.traffic import Traffic
 from towline.coordinator.state.turns import Turns, map_in_turns
 from towline.protocol.api import PilotStatus, SiteStatus

@@ -4,10 +4,10 @@ Such an order waits for as long as the agents are expected. If none has come by 
 would at a store that is down. So `sites` and `status` say why, no request waits for it, and it is tried again.
 """
 
-from towline.coordinator.state.deliveries import Deliveries
+from towline.coordinator.state.delivery.deliveries import Deliveries
 from towline.coordinator.state.instructions import Collect, DeliverFiles, Instruction
 from towline.coordinator.state.rollback import RollbackRecovery
-from towline.coordinator.state.store_maintenance import StoreMaintenance
+from towline.coordinator.state.storage.store_maintenance import StoreMaintenance
 from towline.protocol.delivery import Delivered
 from towline.store.api import StoreError
 

@@ -20,12 +20,12 @@ import time
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
-from towline.batch.shells import shell_among
 from towline.pilot.image.leftovers import POLL_S, let_catch_up, names_of, waits_on_pipe
 from towline.pilot.image.records import SavedFilters
 from towline.pilot.image.standard_tools import is_behind, is_idle_tool, is_tail, is_timed, opens_files_for_last_lines
 from towline.pilot.process import procfs
 from towline.pilot.process.disarmed import disarm
+from towline.shell.shells import shell_among
 
 _STANDSTILL_S = 10.0
 _LOOK_S, _REST_PER_LOOK = 0.25, 200

@@ -18,9 +18,9 @@ from towline.pilot.lead.deliveries import Deliveries, DeliveryFacts
 from towline.pilot.lead.gang import Gang
 from towline.pilot.lead.looks import GangLooks
 from towline.pilot.lead.unread import note_unread_files
-from towline.pilot.node import saved_steps
 from towline.pilot.node.cut import ABORTED, site_to_write
 from towline.pilot.node.incarnation import FILES
+from towline.pilot.node.scripts import saved_steps
 from towline.pilot.node.snapshot_index import write_index
 from towline.protocol import gang
 from towline.protocol.base import Endpoint, Refusal

@@ -17,16 +17,16 @@ from towline.pilot.lead.deliveries import Deliveries
 from towline.pilot.lead.gang import Gang
 from towline.pilot.lead.last_resort import LastResort
 from towline.pilot.lead.last_words import LastLine, with_other_errors
-from towline.pilot.lead.launched_steps import LaunchedSteps, Surroundings
 from towline.pilot.lead.linger import awaited_names, limit_wait, listed
 from towline.pilot.lead.live_output import LiveOutput
 from towline.pilot.lead.networks import carried_by, has_provider
 from towline.pilot.lead.output_tries import OutputTries
 from towline.pilot.lead.position import PositionReporter
 from towline.pilot.lead.profile import profile_of, report_paces
-from towline.pilot.lead.script_signals import keep_script_time
+from towline.pilot.lead.scripts.launched_steps import LaunchedSteps, Surroundings
+from towline.pilot.lead.scripts.script_signals import keep_script_time
 from towline.pilot.lead.stuck import stacks_of, watch_progress
-from towline.pilot.lead.success import check_success
+from towline.pilot.lead.success.check import check_success
 from towline.pilot.lead.unread import check_files_were_read
 from towline.pilot.lead.user_events import UserEvents
 from towline.pilot.node.incarnation import NodeIncarnation

@@ -1,7 +1,8 @@
 """When and where the lead tries to store a job's output.
 
 It goes round the sites by itself until one is too full. From then on it waits for the coordinator to name a site
-(`coordinator/state/output_turns.py`), since half an output at each site would only take the room from other jobs.
+(`coordinator/state/storage/output_turns.py`), since half an output at each site would only take the room from
+other jobs.
 """
 
 import asyncio

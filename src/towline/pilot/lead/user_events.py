@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterable
 from towline.host.backoff import growing_waits
 from towline.host.tasks import Tasks, Wakeup
 from towline.pilot.lead.gang import Gang
-from towline.pilot.lead.old_logs import logs_among
+from towline.pilot.lead.success.old_logs import logs_among
 from towline.protocol import gang
 from towline.protocol.base import Digest, Refusal
 from towline.protocol.orders import EventsTaken, Report

@@ -17,20 +17,20 @@ from towline.pilot.contracts import NodeContext, Part
 from towline.pilot.fabric.network.directory import incarnation_id
 from towline.pilot.fabric.part import Fabric
 from towline.pilot.image.records import LacksFile, NodeIsBusy
-from towline.pilot.node import saved_steps
 from towline.pilot.node.arrivals import Arrivals
 from towline.pilot.node.branch import Branch
 from towline.pilot.node.cut import HELPERS, IMAGES, NodeCut, NodeCuts
-from towline.pilot.node.pace import PaceMeter
 from towline.pilot.node.prefetch import PrimedReader
-from towline.pilot.node.queue_desk import QueueDesk
 from towline.pilot.node.rank_processes import CannotStart
 from towline.pilot.node.resources import NodeResources
+from towline.pilot.node.scripts import saved_steps
+from towline.pilot.node.scripts.queue_desk import QueueDesk
+from towline.pilot.node.scripts.stand_ins import Launcher
 from towline.pilot.node.snapshot_index import share_of
-from towline.pilot.node.stand_ins import Launcher
 from towline.pilot.node.steps import NodeSteps, Surroundings
 from towline.pilot.node.user_events import NodeEvents
 from towline.pilot.node.verdict import Ending, Loss, judge
+from towline.pilot.node.watch.pace import PaceMeter
 from towline.pilot.run_directory import RunPath
 from towline.pilot.software.bundles import unpack_bundle
 from towline.protocol import delivery, gang

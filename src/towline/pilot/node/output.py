@@ -18,7 +18,7 @@ import msgspec
 from towline.host.tasks import Wakeup
 from towline.pilot.contracts import STDOUT_MODE
 from towline.pilot.node.last_lines import last_line_of, says_more
-from towline.pilot.node.words import Traced, WordSearch
+from towline.pilot.node.success.words import Traced, WordSearch
 from towline.protocol.base import Digest
 from towline.protocol.gang import Printer
 from towline.protocol.progress import PrintedLine

@@ -31,22 +31,22 @@ from towline.pilot.image.leftovers import (
 )
 from towline.pilot.image.limits import lowered
 from towline.pilot.image.standard_tools import has_copied, is_copier, sizes_to_copy
-from towline.pilot.node import step_notes
 from towline.pilot.node.cores import CoreClaim
-from towline.pilot.node.diagnosis import Diagnosis
 from towline.pilot.node.environment import build_environment, find_executable, of_the_site
-from towline.pilot.node.memory_limits import Allowance, MemoryLimits
-from towline.pilot.node.memory_use import use_above
-from towline.pilot.node.mpi_start import ModelMarks
 from towline.pilot.node.output import Output
-from towline.pilot.node.queue_desk import QueueDesk
-from towline.pilot.node.script_start import STARTER, place_script, starter_argv
-from towline.pilot.node.stand_ins import CannotLaunch, Launcher, StandIns
-from towline.pilot.node.step_environment import launched_environment
-from towline.pilot.node.step_shell import keeping_functions
+from towline.pilot.node.scripts import step_notes
+from towline.pilot.node.scripts.queue_desk import QueueDesk
+from towline.pilot.node.scripts.script_start import STARTER, place_script, starter_argv
+from towline.pilot.node.scripts.stand_ins import CannotLaunch, Launcher, StandIns
+from towline.pilot.node.scripts.step_environment import launched_environment
+from towline.pilot.node.scripts.step_shell import keeping_functions
+from towline.pilot.node.scripts.withheld_stdin import WithheldStdin
 from towline.pilot.node.step_table import NodeStep, StepTable
+from towline.pilot.node.success.mpi_start import ModelMarks
 from towline.pilot.node.verdict import Ending, with_stderr
-from towline.pilot.node.withheld_stdin import WithheldStdin
+from towline.pilot.node.watch.diagnosis import Diagnosis
+from towline.pilot.node.watch.memory_limits import Allowance, MemoryLimits
+from towline.pilot.node.watch.memory_use import use_above
 from towline.pilot.process import job_input, layout, procfs
 from towline.pilot.process.pids import rank_of
 from towline.pilot.software.bundles import read_settings, read_submitter

@@ -8,10 +8,10 @@ from pathlib import Path
 from towline.host.clock import now_s
 from towline.host.home import Home
 from towline.pilot.directories import CACHE_NAME
-from towline.pilot.node.health import Health
 from towline.pilot.node.part_makers import PartMakers
 from towline.pilot.node.peer_connections import PeerConnections
 from towline.pilot.node.prefetch import RestorePrefetch
+from towline.pilot.node.watch.health import Health
 from towline.pilot.software.cache import SoftwareCache
 from towline.store.client import StoreClient
 

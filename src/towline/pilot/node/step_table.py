@@ -4,9 +4,9 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from towline.pilot.fabric.part import Fabric
-from towline.pilot.node.stand_ins import Launchers
-from towline.pilot.node.step_pipes import StepPipes
-from towline.pilot.node.step_places import StepPlaces
+from towline.pilot.node.scripts.stand_ins import Launchers
+from towline.pilot.node.scripts.step_pipes import StepPipes
+from towline.pilot.node.scripts.step_places import StepPlaces
 from towline.protocol.steps import Step
 
 

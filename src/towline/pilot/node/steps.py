@@ -15,12 +15,12 @@ from towline.pilot.contracts import NodeContext, Part
 from towline.pilot.fabric import addresses
 from towline.pilot.fabric.part import Fabric, Traffic
 from towline.pilot.files import Workspace
-from towline.pilot.node.pace import Counts
 from towline.pilot.node.rank_processes import RankProcesses
-from towline.pilot.node.step_pipes import StepPipes
-from towline.pilot.node.step_places import StepPlaces
+from towline.pilot.node.scripts.step_pipes import StepPipes
+from towline.pilot.node.scripts.step_places import StepPlaces
 from towline.pilot.node.step_table import NodeStep, StepTable
 from towline.pilot.node.verdict import Ending
+from towline.pilot.node.watch.pace import Counts
 from towline.protocol import gang
 from towline.protocol.base import Digest, Refusal
 from towline.protocol.gang import Failure, StepState

@@ -31,10 +31,10 @@ from towline.pilot.access_times import keep_renewing
 from towline.pilot.directories import MEMORY_PATH, NodeDirectories
 from towline.pilot.fabric.network.choice import choose_network
 from towline.pilot.fence import why_no_fence
-from towline.pilot.node.health import Health, MachineChecks
 from towline.pilot.node.peer_connections import PeerConnections
 from towline.pilot.node.prefetch import RestorePrefetch
 from towline.pilot.node.resources import NodeResources
+from towline.pilot.node.watch.health import Health, MachineChecks
 from towline.pilot.proxy.proxy import Proxy
 from towline.protocol.base import Endpoint, Refusal
 from towline.protocol.deployment import SiteConfig

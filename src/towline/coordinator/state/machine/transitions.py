@@ -36,7 +36,7 @@ from towline.coordinator.state.job_states import (
 )
 from towline.coordinator.state.machine import bookkeeping, events
 from towline.coordinator.state.machine.change import Change
-from towline.coordinator.state.networks import expected_network
+from towline.coordinator.state.nodes.networks import expected_network
 from towline.coordinator.state.records import MAX_HISTORY, MAX_HOSTS_LISTED, IncarnationRecord, Job
 from towline.protocol import stops
 from towline.protocol.base import Digest, Incarnation

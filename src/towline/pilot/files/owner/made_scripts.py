@@ -6,10 +6,10 @@ import heapq
 import os
 import stat
 
-from towline.batch.shells import SCRIPTS_SUFFIX, is_shell_script
 from towline.pilot.files.owner.looking import Looking
 from towline.pilot.files.replica.replica import Replica
 from towline.protocol.base import Refusal
+from towline.shell.shells import SCRIPTS_SUFFIX, is_shell_script
 
 _MOST_FILES = 500  # to look into
 _FILES_AT_ONCE = 1000

@@ -10,6 +10,7 @@ from collections.abc import Sequence
 
 from blake3 import blake3
 
+from towline.chains.tree_put import read_destination, read_put
 from towline.pilot.contracts import NodeContext
 from towline.pilot.files.coherence.content import Content
 from towline.pilot.files.replica.changes import Created, Linked, Removed
@@ -25,7 +26,6 @@ from towline.protocol.user_events import UserEvent
 from towline.store.paged.names import ROOT, path_in_job
 from towline.store.tree import File, Symlink
 from towline.store.tree_namespace import Named
-from towline.store.tree_put import read_destination, read_put
 
 
 class Puts:

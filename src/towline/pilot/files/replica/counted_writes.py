@@ -17,7 +17,7 @@ class Moment(msgspec.Struct, array_like=True):
 
 
 class Run(msgspec.Struct, omit_defaults=True):
-    """A program that a script has started without a launcher. See `pilot/node/script_runs.py`."""
+    """A program that a script has started without a launcher. See `pilot/node/success/script_runs.py`."""
 
     command: str
     likeness: str

@@ -1,7 +1,7 @@
 """When this node's processes last read or found each input, listed each folder, and looked in vain for each path.
 
 The job works on a copy of its inputs. From these times a client tells whether one shared directory would have shown it
-something else (client/late_inputs.py). native/files/uses.c logs them.
+something else (client/stale/late_inputs.py). native/files/uses.c logs them.
 """
 
 import contextlib

@@ -1,0 +1,1 @@
+"""Gives a job the changes of those that it follows."""

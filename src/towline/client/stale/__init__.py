@@ -1,0 +1,1 @@
+"""Finds the jobs that used an outdated file."""

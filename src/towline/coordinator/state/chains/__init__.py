@@ -1,0 +1,1 @@
+"""Jobs that follow or submit others."""

@@ -1,0 +1,1 @@
+"""Sites' agents, pilots and sick nodes."""

@@ -1,0 +1,1 @@
+"""The steps that scripts launch."""

@@ -1,0 +1,108 @@
+"""In a batch script of several steps, the last step must itself give the success text. This touches nothing.
+
+Nothing tells a model's failed last leg from a tool that follows the model, so no step is taken for a tool. The user
+can leave steps out, with `SuccessCheck.step`. A last step without MPI may only be showing the logs of the steps before
+it, so if several of those had MPI, then the last of them must give the text too. So must the last of several legs
+with like commands, if an earlier one has.
+"""
+
+from collections.abc import Iterable
+
+from towline.pilot.node.scripts.stand_ins import DATA_BYTES
+from towline.pilot.node.scripts.step_pipes import MODEL_MARK
+from towline.pilot.node.success.script_runs import likeness_of
+from towline.pilot.node.success.words import holds_words
+from towline.protocol import gang
+from towline.protocol.base import Record
+from towline.protocol.jobs import SuccessCheck
+from towline.protocol.steps import StepRequest
+
+_MOST_KINDS, _LIKENESS_CHARS = 64, 1024
+
+
+class StepWords(Record):
+    """Looks for the success text in what a step's ranks print."""
+
+    text: str
+    name: str
+    place: int  # among the script's steps, from 1
+    likeness: str = ""  # empty if it has no other legs
+    has_model: bool = False  # a rank has called MPI_Init
+    model_printed: bool = False
+    others_printed: bool = False
+    in_model: set[int] = set()  # the processes whose MPI programs run now
+    tails: dict[int, dict[int, bytes]] = {}  # by process and descriptor: its last bytes
+
+    @property
+    def has_printed(self) -> bool:
+        """A wrapper round an MPI program may show an earlier leg's log."""
+        return self.model_printed if self.has_model else self.others_printed
+
+    def add(self, pieces: Iterable[gang.Piece]) -> None:
+        for process, number, data in pieces:
+            if number == MODEL_MARK:
+                self._end_lines(process)
+                (self.in_model.add if data else self.in_model.discard)(process)
+                self.has_model = True
+            elif not self.model_printed:
+                tails = self.tails.setdefault(process, {})
+                data = tails.get(number, b"") + data
+                self._search(process, data[: data.rfind(b"\n") + 1])
+                lines = 1 + self.text.count("\n")
+                tails[number] = b"\n".join(data.rsplit(b"\n", lines)[-lines:])[-DATA_BYTES:]
+
+    def finish(self) -> None:
+        for process in list(self.tails):
+            self._end_lines(process)
+        self.in_model.clear()
+
+    def _end_lines(self, process: int) -> None:
+        for tail in self.tails.pop(process, {}).values():
+            self._search(process, tail)
+
+    def _search(self, process: int, data: bytes) -> None:
+        if holds_words([data], self.text):
+            self.model_printed |= process in self.in_model
+            self.others_printed |= process not in self.in_model
+
+
+class LastSteps(Record, omit_defaults=True):
+    """The step that the script launched last, and those that had not ended by then."""
+
+    launches: int = 0
+    unended: dict[int, str] = {}  # their names, by place
+    ended: list[StepWords] = []
+    models: list[StepWords] = []  # the last two steps to end that had MPI
+    legs: dict[str, list[StepWords]] = {}  # by likeness: the first to end and the last three, in the order of launch
+
+    @property
+    def deciding(self) -> list[StepWords]:
+        """The ended steps that must each give the text."""
+        return self.ended if any(each.has_model for each in self.ended) else self.models[1:] + self.ended
+
+    @property
+    def model_printed(self) -> bool:
+        return any(each.model_printed for each in self.ended)
+
+    def note_launch(self, check: SuccessCheck, request: StepRequest, name: str) -> StepWords | None:
+        """None if the check leaves the step out."""
+        self.launches += 1
+        command = b" ".join(word for program in request.programs for word in program.argv)
+        if check.step and not holds_words([command], check.step):
+            return None
+        self.ended, self.unended[self.launches] = [], name
+        likeness = likeness_of([word for program in request.programs for word in program.argv])
+        likeness *= len(likeness) <= _LIKENESS_CHARS
+        return StepWords(text=check.text, name=name, place=self.launches, likeness=likeness)
+
+    def note_end(self, words: StepWords) -> None:
+        words.finish()
+        del self.unended[words.place]
+        self.ended.append(words)
+        if words.has_model:
+            self.models = [*self.models[-1:], words]
+        if words.likeness:
+            first, *later = sorted([*self.legs.pop(words.likeness, ()), words], key=lambda each: each.place)
+            self.legs[words.likeness] = [first, *later[-3:]]
+            if len(self.legs) > _MOST_KINDS:
+                del self.legs[next(iter(self.legs))]

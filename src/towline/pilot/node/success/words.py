@@ -1,0 +1,56 @@
+"""Finds a text as whole words in a stream of bytes, so that `NORMAL END` is not found in `ABNORMAL END`."""
+
+import re
+from collections.abc import Callable, Iterable
+
+_BEFORE_BYTES = 256  # enough for a character and the colour codes after it, or for the start of a traced command
+_AFTER_BYTES = 4  # the longest character
+_TRAILING_COLOURS = re.compile(rb"(\x1b\[[0-9;]*[mK])+\Z")
+
+Traced = str | Callable[[str], bool]  # a pattern or a test for the start of a line
+
+
+def _is_in_word(character: str) -> bool:
+    return character.isalnum() or character == "_"
+
+
+class WordSearch:
+    """The text does not count where `traced` matches what is before it on its line: see
+    pilot/lead/success/traces.py.
+    """
+
+    def __init__(self, text: str, traced: Traced = "") -> None:
+        self._traced = traced
+        self._text, self._needle = text, text.encode()
+        self._window = b""
+        self._next = 0  # where in the window the search goes on
+
+    def feed(self, data: bytes) -> bool:
+        """Takes the next bytes, or none at the stream's end. Returns whether the text has been found."""
+        window = self._window + data
+        end = max(0, len(window) - _AFTER_BYTES) if data else len(window)
+        while (start := window.find(self._needle, self._next, end)) >= 0:
+            if self._stands_alone(window, start):
+                return True
+            self._next = start + 1
+        self._next = max(self._next, end - len(self._needle) + 1)
+        dropped = max(0, self._next - _BEFORE_BYTES)
+        self._window, self._next = window[dropped:], self._next - dropped
+        return False
+
+    def _stands_alone(self, window: bytes, start: int) -> bool:
+        end = start + len(self._needle)
+        before = _TRAILING_COLOURS.sub(b"", window[max(0, start - _BEFORE_BYTES) : start]).decode(errors="replace")
+        after = window[end : end + _AFTER_BYTES].decode(errors="replace")
+        joined_before = _is_in_word(before[-1:]) and _is_in_word(self._text[:1])
+        joined_after = _is_in_word(self._text[-1:]) and _is_in_word(after[:1])
+        return not (joined_before or joined_after or is_traced(self._traced, before.rpartition("\n")[2]))
+
+
+def is_traced(traced: Traced, line_start: str) -> bool:
+    return traced(line_start) if callable(traced) else bool(traced and re.search(traced, line_start))
+
+
+def holds_words(pieces: Iterable[bytes], text: str, traced: Traced = "") -> bool:
+    search = WordSearch(text, traced)
+    return any(map(search.feed, filter(None, pieces))) or search.feed(b"")

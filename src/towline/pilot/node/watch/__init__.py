@@ -1,0 +1,1 @@
+"""Judges a node's health and its processes' progress."""

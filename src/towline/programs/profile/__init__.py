@@ -1,0 +1,1 @@
+"""What the submitter's login profile does."""
