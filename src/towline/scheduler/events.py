@@ -184,6 +184,19 @@ class CutCommitted(Record):
     sites: list[str]
 
 
+class TransferProgressed(Record):
+    """How far a cut's write at one site, or its copy from one site to another, has come. Told every few seconds."""
+
+    job: JobId
+    cut: int | None  # None: the cut that is being written
+    source: str | None  # None: this is about its write
+    target: str
+    done_bytes: int
+    left_bytes: int | None = None  # None: nobody knows yet
+    bytes_s: float = 0.0  # over the last few seconds
+    is_served: bool = True  # False: it waits for its turn, so its rate says nothing of the hardware
+
+
 class CopyFailed(Record):
     """The copy is stuck, and has been called off. The cut is still stored, and CopyCut may ask for it again."""
 
@@ -261,6 +274,7 @@ Event = (
     | CutStored
     | CutFound
     | CutCommitted
+    | TransferProgressed
     | CopyFailed
     | CutFailed
     | PilotChanged

@@ -87,6 +87,18 @@ class CopyCut(Record):
     priority: Priority = Priority()
 
 
+class Reorder(Record):
+    """A cut that is being written or copied has a new place in the stores' order. It has no answer.
+
+    `cut` None: the one that is being written, and its copy if that has begun. If there is no such cut, nothing happens.
+    """
+
+    job: JobId
+    urgency: Urgency
+    priority: Priority
+    cut: int | None = None
+
+
 class CancelCopy(Record):
     """Stop copying the cut, and keep it where it is stored. It has no answer, but the cut may have counted already."""
 
@@ -122,6 +134,7 @@ Instruction = (
     | CutJob
     | PassBoundary
     | CopyCut
+    | Reorder
     | CancelCopy
     | UnparkJob
     | StopJob

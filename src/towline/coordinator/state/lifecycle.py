@@ -41,6 +41,7 @@ JobPlan = (
     | plans.CutJob
     | plans.PassBoundary
     | plans.CopyCut
+    | plans.Reorder
     | plans.CancelCopy
     | plans.UnparkJob
     | plans.StopJob
