@@ -1,6 +1,18 @@
 """Marks each test with its tier, by its path. `scripts/test -m unit` is the quick run."""
 
+import os
 from pathlib import Path
+
+import hypothesis
+
+pytest_plugins = ["tests.support.order", "tests.support.progress"]
+collect_ignore = ["known_issues/test_cases.py"]  # none of them can fail, so they run only when they are named
+
+# The same examples in every run, however busy the machine is.
+hypothesis.settings.register_profile(
+    "steady", derandomize=True, database=None, deadline=None, suppress_health_check=[hypothesis.HealthCheck.too_slow]
+)
+hypothesis.settings.load_profile("steady")
 
 # The first tier with a matching prefix counts.
 TIERS = {
@@ -21,6 +33,8 @@ TOP = Path(__file__).parent
 
 
 def pytest_configure(config):
+    if hasattr(config, "workerinput"):  # `scripts/test` fixes it for the simulations here, and not for real daemons
+        os.environ.pop("PYTHONHASHSEED", None)
     for tier in TIERS:
         config.addinivalue_line("markers", f"{tier}: a tier of docs/testing.md")
 
@@ -31,8 +45,3 @@ def tier_of(path):
 
 def pytest_itemcollected(item):
     item.add_marker(tier_of(item.path))
-
-
-def pytest_collection_modifyitems(items):
-    """The upgrade tests take minutes each. At the end of the list they would keep one worker busy alone."""
-    items.sort(key=lambda item: tier_of(item.path) != "upgrade")

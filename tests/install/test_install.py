@@ -42,7 +42,7 @@ def source(tmp_path):
 
 def install_and_run(tmp_path, source, requirement, tools):
     succeed(sys.executable, "-m", "venv", tmp_path / "venv")
-    succeed(tmp_path / "venv/bin/pip", "install", "--no-compile", requirement, env={**os.environ, "PATH": tools})
+    succeed(tmp_path / "venv/bin/pip", "install", requirement, env={**os.environ, "PATH": tools})
     shutil.rmtree(source)
     (work := tmp_path / "work").mkdir()
     (work / "total.f90").write_text(PROGRAM)

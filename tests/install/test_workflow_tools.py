@@ -98,7 +98,7 @@ def move(client, job, lab, go):
 def test_cylc_and_snakemake_get_stocks_answer_through_moves(tmp_path, source, start_lab):  # noqa: F811
     succeed(sys.executable, "-m", "build", "--wheel", "--outdir", tmp_path / "dist", source)
     succeed(sys.executable, "-m", "venv", tmp_path / "venv")
-    succeed(tmp_path / "venv/bin/pip", "install", "--no-compile", *(tmp_path / "dist").glob("*.whl"))
+    succeed(tmp_path / "venv/bin/pip", "install", *(tmp_path / "dist").glob("*.whl"))
     lab = start_lab(
         trace(site("kestrel", node_limit=6, wall_limit_s=7200), site("marlin", node_limit=6, wall_limit_s=7200))
     )

@@ -9,7 +9,7 @@ from tests.known_issues.runner import known_issue
 from tests.support.command import Command
 from tests.support.lab import wait_until
 from tests.support.scenario import compile_into
-from tests.upgrade.releases import Job, install_release, write_trace
+from tests.upgrade.releases import Job, cache_of_all_workers, install_release, write_trace
 from towline import lab as labs
 from towline.host.home import Home
 from towline.net import credentials
@@ -19,11 +19,13 @@ PROGRAMS = Path(__file__).with_name("programs")
 
 
 @known_issue("old-releases-job-crashes-on-long-puts")
-def test_a_job_that_the_first_release_launched_survives_two_long_puts(tmp_path):
+def test_a_job_that_the_first_release_launched_survives_two_long_puts(tmp_path, tmp_path_factory):
     home, hurry = tmp_path / "lab", tmp_path / "shared" / "hurry"
     hurry.parent.mkdir()
     old, new = (
-        Command(home, tmp_path, install_release("e28670a", tmp_path / "release", tmp_path / "built")),
+        Command(
+            home, tmp_path, install_release("e28670a", tmp_path / "release", cache_of_all_workers(tmp_path_factory))
+        ),
         Command(home, tmp_path),
     )
     up = ["lab", "up", write_trace(tmp_path / "trace.json"), "--coordinators", 1, "--shared", hurry.parent]

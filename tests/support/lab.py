@@ -18,6 +18,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from tests.support.patience import Patience
 from towline import lab as labs
 from towline.sim.trace import Trace
 
@@ -55,12 +56,17 @@ def trace(*sites, rtt_ms=4.0, jitter_ms=0.0, link_bytes_s=400e6, **fields):
 
 
 def wait_until(condition, timeout_s=60.0, what=None):
-    """Returns the condition's first true value."""
-    give_up_s = time.monotonic() + timeout_s
-    while not (value := condition()):
-        assert time.monotonic() < give_up_s, f"gave up waiting for {what or condition}"
-        time.sleep(0.05)
-    return value
+    """Returns the condition's first true value.
+
+    A condition that runs a command would keep a core busy, so in a long wait it rests twice as long as it looks.
+    """
+    patience = Patience(timeout_s)
+    while True:
+        is_last, asked_s = patience.is_over, patience.waited_s
+        if value := condition():
+            return value
+        assert not is_last, f"gave up waiting for {what or condition}"
+        time.sleep(max(0.05, min(2 * (patience.waited_s - asked_s), asked_s / 5, 1.0)))
 
 
 class DrivenLab(labs.Lab):

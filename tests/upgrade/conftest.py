@@ -1,7 +1,7 @@
 import pytest
 
 from tests.support.command import Command
-from tests.upgrade.releases import RELEASES, install_release
+from tests.upgrade.releases import RELEASES, cache_of_all_workers, install_release
 
 
 @pytest.fixture(params=RELEASES)
@@ -17,10 +17,9 @@ def new(tmp_path):
 
 
 @pytest.fixture
-def old(commit, new, tmp_path, tmp_path_factory, worker_id):
+def old(commit, new, tmp_path, tmp_path_factory):
     """The release's command, for the same home."""
-    base = tmp_path_factory.getbasetemp()
-    cache = (base if worker_id == "master" else base.parent) / "releases"
+    cache = cache_of_all_workers(tmp_path_factory)
     return Command(new.home, new.cwd, install_release(commit, tmp_path / "release", cache))
 
 

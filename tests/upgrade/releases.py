@@ -17,15 +17,20 @@ RELEASES = [*RELEASES_WITH_MARKERS, "1d6c495b", "deaa6be6"]
 ROOT = Path(__file__).parents[2]
 
 
+def cache_of_all_workers(tmp_path_factory):
+    base = tmp_path_factory.getbasetemp()
+    return (base.parent if "PYTEST_XDIST_WORKER" in os.environ else base) / "releases"
+
+
 def install_release(commit, directory, cache):
-    """Returns its `towline`. It is built once in `cache`, and linked into `directory`, which a test may delete."""
+    """Returns its `towline`. It is built once in `cache`, and put in `directory`, which a test may delete."""
     cache.mkdir(exist_ok=True)
     built = cache / commit
     with open(cache / f"{commit}.lock", "w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         if not (built / "venv/bin/towline").exists():
             _build(commit, built)
-    shutil.copytree(built / "venv", directory, symlinks=True, copy_function=os.link)
+    shutil.copytree(built / "venv", directory, symlinks=True, copy_function=_link_or_copy)
     command = directory / "bin/towline"
     script = command.read_text().replace(str(built / "venv"), str(directory))
     command.unlink()
@@ -34,13 +39,19 @@ def install_release(commit, directory, cache):
     return command
 
 
+def _link_or_copy(source, target):
+    """Each link moves a file's change time, so the libraries that ranks load must not be shared with other tests."""
+    package = source.partition("/site-packages/")[2]
+    (os.link if package and not package.startswith("towline/_native/") else shutil.copy2)(source, target)
+
+
 def _build(commit, directory):
     (source := directory / "source").mkdir(parents=True, exist_ok=True)
     archive = subprocess.run(["git", "-C", ROOT, "archive", commit], stdout=subprocess.PIPE, check=True)
     subprocess.run(["tar", "-x", "-C", source], input=archive.stdout, check=True)
     subprocess.run([sys.executable, "-m", "venv", "--without-pip", directory / "venv"], check=True)
     pip = [sys.executable, "-m", "pip", "--python", directory / "venv/bin/python"]
-    subprocess.run([*pip, "install", "--quiet", "--no-compile", source], check=True)
+    subprocess.run([*pip, "install", "--quiet", source], check=True)
 
 
 def uninstall(old):

@@ -1,0 +1,32 @@
+"""Limits on waits that a busy machine does not use up."""
+
+import time
+from pathlib import Path
+
+MOST_STRETCH = 4
+
+
+def stalled_s():
+    """For how long, since it started, this machine has kept some task waiting for a processor or a disk."""
+    try:
+        lines = (Path("/proc/pressure", kind).read_text().partition("\n")[0] for kind in ("cpu", "io"))
+        return sum(int(line.rpartition("total=")[2]) for line in lines) / 1e6
+    except OSError:  # the kernel does not count it
+        return 0.0
+
+
+class Patience:
+    """Lasts `limit_s` on an idle machine. Time in which tasks were kept waiting is not counted, up to a bound."""
+
+    def __init__(self, limit_s):
+        self._limit_s, self._began_s, self._stalled_s = limit_s, time.monotonic(), stalled_s()
+
+    @property
+    def waited_s(self):
+        return time.monotonic() - self._began_s
+
+    @property
+    def is_over(self):
+        if (waited_s := self.waited_s) < self._limit_s:
+            return False
+        return waited_s - (stalled_s() - self._stalled_s) >= self._limit_s or waited_s >= MOST_STRETCH * self._limit_s
