@@ -1,58 +1,73 @@
-"""A host runs Towline's daemons and lists the timetable as its queue. A node runs one pilot after another."""
+"""A host runs Towline's daemons, and lists the timetable as its queue. A computer's nodes run pilot after pilot."""
 
 import contextlib
+import gzip
 import os
+import resource
 import shutil
 import signal
 import subprocess
 import sys
+import threading
 import time
 
+from benchmarks.wide_ensemble import samples
 from benchmarks.wide_ensemble.timetable import GRACE_S
 from tests.support.processes import family
 from towline.host.home import Home
 from towline.site.providers.base import Site
 
 # A pilot that is listed before its proxies have joined would be cancelled as a request that nobody made.
-_LISTED_AFTER_S = 6
+_LISTED_AFTER_S = 15
 
 
-def run(source, layout, name, disk, start_at):
+def run(source, layout, name, disk, out, start_at):
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     if not (home := disk / "home").exists():
         shutil.copytree(source, home)
         os.sync()
-    for site_name, timetable in layout.sites.items():
-        site = Site(Home(home), site_name)
-        if name in timetable.hosts:
-            return _host(site, timetable, start_at)
-        for group, nodes in enumerate(timetable.groups):
-            if name in nodes:
-                return _node(site, timetable, group, nodes.index(name), start_at)
-    sys.exit(f"{name} is not in the layout")
+    sites = {each: Site(Home(home), each) for each in layout.sites}
+    threading.Thread(target=samples.record, args=(out / "samples",), daemon=True).start()
+    if any(name in (site.control, *site.hosts) for site in layout.sites.values()):
+        return _host(home, sites.values(), layout, start_at)
+    if not (nodes := list(layout.nodes_on(name))):
+        sys.exit(f"{name} has nothing to do in the layout")
+    for site, group, index in nodes:
+        threading.Thread(target=_node, args=(sites[site], layout.sites[site], group, index, start_at)).start()
+
+
+def save_logs(disk, out):
+    with gzip.open(out / "log.gz", "wb") as packed:
+        for path in sorted((disk / "home/logs").glob("*.log")):
+            packed.write(path.read_bytes())
 
 
 def _pilot_name(site, group, number):
     return f"{site.name}{group}n{number}"
 
 
-def _host(site, timetable, start_at):
-    home = site.home.path
+def _host(home, sites, layout, start_at):
     up = [sys.executable, "-m", "towline", "up", "--foreground"]
     with subprocess.Popen(up, env=os.environ | {"TOWLINE_HOME": str(home)}) as daemons:
         while daemons.poll() is None:
-            lines, now_s = [], time.time() - start_at
-            for group, nodes in enumerate(timetable.groups):
-                number, begin_s, end_s = timetable.pilot_at(group, now_s)
-                if begin_s + _LISTED_AFTER_S < now_s < end_s + GRACE_S:
-                    left = "" if timetable.notice_s else f"{end_s - now_s:.0f}"
-                    lines.append(f"{site.queue_name(_pilot_name(site, group, number))} running {len(nodes)} {left}\n")
-            (home / "queue.new").write_text("".join(lines))
-            (home / "queue.new").replace(home / "queue")
+            for site in sites:
+                (home / "queue.new").write_text("".join(_queue(site, layout, time.time() - start_at)))
+                (home / "queue.new").replace(home / f"queue-{site.name}")
             time.sleep(0.5)
+
+
+def _queue(site, layout, now_s):
+    timetable = layout.sites[site.name]
+    for group in range(len(timetable.first_ends_s)):
+        number, begin_s, end_s = timetable.pilot_at(group, now_s)
+        if begin_s + _LISTED_AFTER_S < now_s < end_s + GRACE_S:
+            left = "" if timetable.notice_s else f"{end_s - now_s:.0f}"
+            yield f"{site.queue_name(_pilot_name(site, group, number))} running {layout.nodes} {left}\n"
 
 
 def _node(site, timetable, group, index, start_at):
     notice = [(-timetable.notice_s, signal.SIGUSR1)] if timetable.notice_s else []
+    log = site.home.make_private("logs") / f"{site.name}{group}-{index}.log"
     while True:
         now_s = time.time() - start_at
         number, begin_s, end_s = timetable.pilot_at(group, now_s)
@@ -60,7 +75,7 @@ def _node(site, timetable, group, index, start_at):
             time.sleep(0.2)
             continue
         command = [sys.executable, *site.proxy_arguments(_pilot_name(site, group, number)), str(index)]
-        with subprocess.Popen(command, start_new_session=True) as proxy:
+        with open(log, "ab") as stderr, subprocess.Popen(command, start_new_session=True, stderr=stderr) as proxy:
             for offset_s, signum in [*notice, (0, signal.SIGTERM), (GRACE_S, signal.SIGKILL)]:
                 time.sleep(max(0, start_at + end_s + offset_s - time.time()))
                 for pid in family(proxy.pid) if proxy.poll() is None else ():

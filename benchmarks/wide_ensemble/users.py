@@ -1,84 +1,109 @@
-"""Submits the ensemble, and checks each member against a computation that uses no MPI."""
+"""Submits the ensemble, asks for a status every second, and saves every history and result for `report.py`."""
 
+import collections
+import hashlib
+import itertools
 import json
-import os
+import random
 import shutil
-import statistics
-import subprocess
-import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import numpy as np
+import msgspec
 
-from benchmarks.ensemble import report_member
+from benchmarks.wide_ensemble.timetable import CALM
+from towline.client import Client, Job
+from towline.protocol.base import Refusal
+from towline.protocol.jobs import ENDED
 
-PAGE_WORDS, HALO_WORDS, STEPS_PER_RECORD = 512, 4096, 25  # as in programs/member.c
-
-
-def _mix(x):
-    x = x + np.uint64(0x9E3779B97F4A7C15)
-    x = (x ^ x >> np.uint64(30)) * np.uint64(0xBF58476D1CE4E5B9)
-    x = (x ^ x >> np.uint64(27)) * np.uint64(0x94D049BB133111EB)
-    return x ^ x >> np.uint64(31)
+_FULL_LOOK_EVERY = 5
+_READERS = 8
 
 
-def expected(ranks, rank_mb, steps, seed):
-    """The stdout and the history file of programs/member.c."""
-    words = rank_mb << 17
-    sums = _mix(np.arange(ranks, dtype=np.uint64) | np.uint64(seed << 32))
-    # state[k, rank, page] is word k of that page, so that one step's words lie together.
-    places = np.arange(words, dtype=np.uint64).reshape(-1, PAGE_WORDS).T
-    state = [_mix(sums[:, None] + column) for column in places]
-    total, history = np.uint64(0), []
-    for step in range(1, steps + 1):
-        column = state[step % PAGE_WORDS] = _mix(state[step % PAGE_WORDS] ^ total)
-        sums = sums + column.sum(axis=1)
-        sums = _mix(sums ^ np.roll(sums, 1))
-        total = np.bitwise_xor.reduce(sums)
-        if step % STEPS_PER_RECORD == 0:
-            first_words = np.array([column[0, : HALO_WORDS // PAGE_WORDS] for column in state]).T
-            history += [total.tobytes(), first_words.tobytes()]
-    for column, place in zip(state, places, strict=True):
-        sums = sums + (column * (np.uint64(2) * place + np.uint64(1))).sum(axis=1)
-    return f"{int(np.bitwise_xor.reduce(sums)):016x}\n", b"".join(history)
+def _submit(client, args, inputs, members, sites, **options):
+    command = ["./member", *map(str, (args.rank_mb, args.steps, args.step_ms)), "{member}", "sleep"]
+    job = Job(
+        command=command,
+        ranks=args.ranks,
+        input=str(inputs),
+        array=f"1-{members}",
+        time=f"{args.steps * args.step_ms // 1000}s",
+        sites=sites,
+        **options,
+    )
+    return client.submit(job) if members else []
 
 
-class _Towline:
-    def __init__(self, home):
-        self._env = os.environ | {"TOWLINE_HOME": str(home)}
+def _move_once(client, jobs, source, target, after_s):
+    """Returns when the move was ordered."""
+    while any(each.state != "running" for each in client.jobs(jobs)):
+        time.sleep(1)
+    client.drain(target, draining=False)
+    time.sleep(after_s)
+    ordered_at = time.time()
+    client.drain(source)
+    return ordered_at
 
-    def __call__(self, *argv):
-        command = [sys.executable, "-m", "towline", *map(str, argv)]
-        return subprocess.run(command, env=self._env, stdout=subprocess.PIPE, text=True, check=True).stdout
 
-    def json(self, verb, *argv):
-        return json.loads(self(verb, "--json", *argv))
+def _watch(client, jobs, record, give_up_at):
+    for tick in itertools.count():
+        asked_at, is_full = time.time(), tick % _FULL_LOOK_EVERY == 0
+        try:
+            statuses = client.jobs(jobs) if is_full else [client.status(random.choice(jobs))]
+        except Refusal as error:
+            print(error, flush=True)
+            statuses = []
+        if not is_full:
+            record["status_s"].append(time.time() - asked_at)
+        elif statuses:
+            states = collections.Counter(each.state for each in statuses)
+            print(f"{asked_at - record['began_at']:5.0f} s: {dict(states)}", flush=True)
+            if states.keys() <= ENDED:
+                return
+        if asked_at > give_up_at:
+            return
+        time.sleep(1)
 
 
-def run(args):
-    towline = _Towline(args.home.absolute())
-    with tempfile.TemporaryDirectory() as name:
-        top = Path(name)
-        (top / "in").mkdir()
-        shutil.copy(args.program, top / "in/member")
-        options = ["-n", args.ranks, "--array", f"1-{args.members}", "--input", top / "in"]
-        options += ["--time", f"{args.steps * args.step_ms // 1000}s"]
-        command = ["./member", args.rank_mb, args.steps, args.step_ms, "{member}", "sleep"]
-        began_at = time.time()
-        jobs = towline.json("submit", *options, "--", *command)["jobs"]
-        towline("wait", *jobs)
-        makespan_s = time.time() - began_at
-        print(f"makespan {makespan_s:.1f} s", flush=True)
-        ends = [np.array(towline("logs", job, "--stderr").split(), dtype=float) for job in jobs]
-        step_s = statistics.median(np.median(np.diff(each)) for each in ends)
-        for seed, job in enumerate(jobs, 1):
-            towline("fetch", job, top / job)
-            found = towline("logs", job), (top / job / "history").read_bytes()
-            if found != expected(args.ranks, args.rank_mb, args.steps, seed):
-                sys.exit(f"job {job} has a wrong result")
-            report_member(args, towline, job, began_at, step_s)
-    sent_bytes = sum(site["sent_bytes"] for site in towline.json("sites"))
-    print(f"every result is right; median step {step_s * 1e3:.0f} ms, {sent_bytes / 1e9:.1f} GB sent, ", end="")
-    print(f"lost {makespan_s - args.steps * step_s:.1f} s")
+def _results(home, jobs, top):
+    with Client(home, patience_s=60) as client:
+        client.fetch_all({job: top / job for job in jobs})
+        return {
+            job: {
+                "stdout": b"".join(client.logs(job)).decode(),
+                "history": hashlib.sha256((top / job / "history").read_bytes()).hexdigest(),
+                "step_ends": [float(word) for word in b"".join(client.logs(job, stderr=True)).split()],
+            }
+            for job in jobs
+        }
+
+
+def run(args, layout):
+    sites = list(layout.storage_sites)
+    controls = len(layout.sites[CALM].first_ends_s) if CALM in layout.sites else 0
+    with tempfile.TemporaryDirectory() as name, Client(args.home, patience_s=60) as client:
+        (inputs := Path(name) / "in").mkdir()
+        shutil.copy(args.program, inputs / "member")
+        time.sleep(max(0, args.at - time.time()))
+        if args.move_after_s:
+            client.drain(sites[1])
+        record = {"ranks": args.ranks, "rank_mb": args.rank_mb, "steps": args.steps, "status_s": []}
+        record["began_at"] = time.time()
+        record["members"] = _submit(client, args, inputs, args.members, sites)
+        record["controls"] = _submit(client, args, inputs, controls, [CALM], checkpoint_every="24h")
+        if args.move_after_s:
+            record["move_ordered_at"] = _move_once(client, record["members"], *sites[:2], args.move_after_s)
+        _watch(client, jobs := record["members"] + record["controls"], record, record["began_at"] + args.most_s)
+        statuses, record["ended_at"] = client.jobs(jobs), time.time()
+        record["statuses"] = {each.id: each for each in statuses}
+        record |= {"sites": client.sites(), "stories": {job: client.story(job) for job in jobs}, "results": {}}
+        (path := args.out / "record.json").write_text(json.dumps(msgspec.to_builtins(record)))
+        complete = [each.id for each in statuses if each.state == "completed"]
+        shares = [complete[first::_READERS] for first in range(min(_READERS, len(complete)))]
+        with ThreadPoolExecutor(_READERS) as pool:
+            for results in pool.map(lambda share: _results(args.home, share, Path(name)), shares):
+                record["results"] |= results
+        path.write_text(json.dumps(msgspec.to_builtins(record)))
+        print(f"saved, with the results read in {time.time() - record['ended_at']:.0f} s", flush=True)
