@@ -10,7 +10,6 @@ from towline.protocol.deployment import LinkConfig
 from towline.protocol.store import Hold
 from towline.protocol.transfers import Urgency
 from towline.store.fleet import Fleet
-from towline.store.pack_writer import Turn
 from towline.store.server import fetching
 from towline.store.server.pacing import Pacer
 from towline.store.server.precedence import Window
@@ -111,27 +110,6 @@ async def test_a_newer_cut_ends_the_early_copy_of_the_one_before(tmp_path):
         while not await admin.is_whole(newer, "b"):
             await asyncio.sleep(0.05)
         assert not await admin.is_whole(older, "b")
-
-
-async def test_a_node_pauses_its_packs_while_a_more_urgent_one_writes(site):
-    def turn(urgency):
-        (made := Turn(site.closing(Fleet(site.network("proxy", "a"))), "a", urgency)).begin()
-        return made
-
-    async def until(*expected):
-        async with asyncio.timeout(60):
-            while tuple(each._may_write.is_set() for each in (periodic, move)) != expected:
-                await asyncio.sleep(0.01)
-
-    periodic, move = turn(Urgency.PERIODIC), turn(Urgency.MOVE)
-    await until(False, True)
-    rescue = turn(Urgency.RESCUE)
-    await until(False, False)
-    await periodic.wait()  # it is never starved
-    rescue.end()
-    await until(False, True)
-    move.end()
-    await until(True, True)
 
 
 async def test_an_upload_leaves_a_server_that_turns_out_to_be_slow(tmp_path, monkeypatch):

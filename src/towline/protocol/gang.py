@@ -20,7 +20,7 @@ from towline.protocol.progress import PrintedLine
 from towline.protocol.snapshot import Follow
 from towline.protocol.stacks import GetStacks
 from towline.protocol.steps import Span, Step
-from towline.protocol.transfers import Urgency
+from towline.protocol.transfers import Priority, Urgency
 
 PASSING = "passing"  # the codes with which a node refuses a step of a cut
 LASTING = "lasting"
@@ -321,6 +321,7 @@ class Store(Message):
     copy_to: list[str]
     next_nodes: list[Endpoint] = []
     urgency: Urgency = Urgency.PERIODIC
+    priority: Priority = Priority()
     confirm_at: list[str] = []  # if given, it is refused unless these sites still hold what it names of earlier cuts
 
 

@@ -14,7 +14,7 @@ from towline.protocol.delivery import ListDelivered, ReadInPlace, Round
 from towline.protocol.jobs import Stored
 from towline.protocol.mirror import MirrorRequest
 from towline.protocol.orders import CutStored, Exited
-from towline.protocol.transfers import Urgency
+from towline.protocol.transfers import MAX_TALLIES, Priority, Tallies, Tally, Urgency
 
 MAX_DIGESTS = 4096  # in one request
 BULK_BYTES = 256 << 10  # a smaller message never waits behind larger ones, nor holds them up
@@ -45,6 +45,11 @@ class Hold(msgspec.Struct, frozen=True):
     def of_cut(cls, incarnation: Incarnation, cut: int) -> "Hold":
         """The final output takes a number above that of every cut."""
         return cls(incarnation.job, incarnation.epoch, cut)
+
+    @property
+    def label(self) -> str:
+        """The name of its write, and of a cut's copy, in the stores' lines."""
+        return f"{self.name}/{self.epoch}/{self.cut}"
 
 
 Addresses = dict[str, list[str]]  # of the store servers, by site
@@ -120,6 +125,7 @@ class Claim(Message):
     copy_to: Sites = []
     with_doubts: bool = False  # the answer may hold IN_DOUBT
     urgency: Urgency = Urgency.RESTART  # of the copy
+    priority: Priority = Priority()
     # A chunk that was last hashed longer ago than this is read again. With None, the server decides.
     hashed_within_s: Annotated[float, msgspec.Meta(ge=0)] | None = None
     afresh: bool = False  # that holds in S3 too, whose own checks are otherwise trusted
@@ -138,6 +144,7 @@ class Put(Message):
     hold: Hold
     copy_to: Sites = []
     urgency: Urgency = Urgency.RESTART
+    priority: Priority = Priority()
 
 
 class Get(Message):
@@ -178,6 +185,7 @@ class HandOver(Message):
     table_hash: bytes
     copy_to: Sites = []
     urgency: Urgency = Urgency.RESTART
+    priority: Priority = Priority()
 
 
 class DropPack(Message):
@@ -190,8 +198,24 @@ class DropPack(Message):
 class WatchTurn(Message):
     """From a node that is writing packs. -> bool, when it changes or after a while: whether it should pause."""
 
+    hold: Hold
     urgency: Urgency
-    is_paused: bool
+    priority: Priority
+    node: Annotated[str, msgspec.Meta(max_length=64)]  # any name that no other writer of the hold has
+    is_paused: bool | None  # with None it is answered at once
+    wrote_bytes: _Number  # since its last request
+
+
+class CompareTallies(Message):
+    """Between a site's servers. -> Tallies, for the whole site. See `store/server/line.py`."""
+
+    own: Tallies
+
+
+class Steer(Message):
+    """-> Tallies, of the same transfers, for the whole site. They take the urgencies and priorities given here."""
+
+    orders: Annotated[list[Tally], msgspec.Meta(max_length=MAX_TALLIES)]
 
 
 class GetThrough(Message):
@@ -209,6 +233,8 @@ class Pull(Message):
     sources: Sites
     urgency: Urgency = Urgency.RESTART
     root: Digest = ""  # of the copy that it is a part of
+    hold: Hold | None = None  # under which that root was written, if it is a cut
+    priority: Priority = Priority()
 
 
 class Offer(Message):
@@ -217,6 +243,7 @@ class Offer(Message):
     sizes: Annotated[dict[_Digest, _Size], msgspec.Meta(max_length=MAX_DIGESTS)]
     hold: Hold
     urgency: Urgency = Urgency.RESTART
+    priority: Priority = Priority()
 
 
 class WarmUp(Message):
@@ -300,6 +327,8 @@ class MakeDurable(Message):
     is_cut: bool = False  # most of the hashes of the last day are trusted
     copied_to: Sites = []  # the other sites that are fetching it meanwhile
     asked_ago_s: float = 0.0  # when it follows a request with `copied_to`, whose hashes still count
+    hold: Hold | None = None  # under which the root was written, if it is a cut
+    priority: Priority = Priority()
 
 
 class Deliver(Message):
@@ -409,6 +438,7 @@ Request = (
     Claim | Put | Get | GetThrough | Pull | Offer | WarmUp | Reserve | GetHashAges | GetNames | ListKeys | GiveUp
     | FindBlobs | OpenPacks | HandOver | DropPack | WatchTurn | LeaveReport | Deliver | ListDelivered | ReadInPlace
     | Carry | Carried
+    | CompareTallies | Steer
     | MakeDurable | CheckRoot | BeginCollection | MarkRoots | CheckRoots | Sweep | NoteHalt | GetUsage | MirrorRequest
     | SurveyDataset | ListDataset | ReadDataset | StoreDatasetFiles
 )  # fmt: skip

@@ -14,7 +14,7 @@ from towline.protocol.delivery import DeliveredFile, Target
 from towline.protocol.jobs import Stored
 from towline.protocol.orders import CutStored, Exited
 from towline.protocol.store import MAX_DIGESTS, Addresses, Get, GetThrough, Hold, LeaveReport, WarmUp
-from towline.protocol.transfers import Urgency
+from towline.protocol.transfers import Priority, Urgency
 from towline.store.api import Data, Reader, StoreError, is_in_dataset, is_in_place
 from towline.store.carrying import Cargo
 from towline.store.datasets.reading import DatasetReader
@@ -136,13 +136,18 @@ class StoreClient:
         return list(self._fleet.search_order())
 
     def writer(
-        self, site: str, hold: Hold, copy_to: Sequence[str] = (), urgency: Urgency = Urgency.RESTART
+        self,
+        site: str,
+        hold: Hold,
+        copy_to: Sequence[str] = (),
+        urgency: Urgency = Urgency.RESTART,
+        priority: Priority = Priority(),
     ) -> SiteWriter:
         """`copy_to` lists sites best first. As many of them as must hold the data start copying at once.
 
         A writer needs no closing. Once a call has raised StoreError, every later one does.
         """
-        return SiteWriter(self._fleet, site, hold, copy_to, urgency)
+        return SiteWriter(self._fleet, site, hold, copy_to, urgency, priority)
 
     def warm_up(self, site: str, copy_to: Sequence[str], urgency: Urgency = Urgency.RESTART) -> None:
         """Says that `writer(site, ..., copy_to, urgency)` will soon write much."""

@@ -14,8 +14,8 @@ from typing import TypeVar
 from towline.host.clock import now_s
 from towline.host.tasks import for_each
 from towline.protocol.base import Digest
-from towline.protocol.store import DropPack, HandOver, Hold, OpenPacks, PackDirectory, WatchTurn
-from towline.protocol.transfers import Urgency
+from towline.protocol.store import DropPack, HandOver, Hold, OpenPacks, PackDirectory
+from towline.protocol.transfers import Priority, Urgency
 from towline.store.api import Data, StoreError, digest_of
 from towline.store.fleet import Fleet
 from towline.store.hangs import or_elsewhere
@@ -23,14 +23,13 @@ from towline.store.pack import MAX_PACK_CHUNKS, PackFile, Place, encode_ending, 
 from towline.store.pool import finished_digest
 from towline.store.remote import Server
 from towline.store.shared_disk import Hung
+from towline.store.turns import Turn
 from towline.store.wire import MAX_CHUNKS, Chunks, fit_messages
 
 _WRITES_AT_ONCE = 8
 _CHUNKS_A_TURN = 16  # that a thread makes and writes before the event loop hears of them
 _IDLE_S = 5.0  # after which a pack is handed over, since its cut may have been given up
 _LEAST_STREAMED_S, _STREAMED_SHARE = 0.02, 0.1  # a pack that is awaited elsewhere closes at this share of the cut's age
-_TRICKLE_S = 1.0  # a writer that must give way still writes once in this time
-_WATCH_LINGER_S = 0.1
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -64,50 +63,6 @@ class _Pack:
         self.places.extend(places)
 
 
-class Turn:
-    """Holds a writer back while a more urgent one writes to the same file system. One server keeps track for a site."""
-
-    def __init__(self, fleet: Fleet, site: str, urgency: Urgency) -> None:
-        self._fleet, self._site, self._urgency = fleet, site, urgency
-        self._may_write = asyncio.Event()
-        self._may_write.set()
-        self._watching: asyncio.Task[None] | None = None
-        self._expiry: asyncio.TimerHandle | None = None
-        self._trickle = asyncio.Lock()
-
-    def begin(self) -> None:
-        if self._expiry:
-            self._expiry.cancel()
-        self._watching = self._watching or self._fleet.background.start(self._watch())
-
-    @property
-    def may_write(self) -> bool:
-        return self._may_write.is_set()
-
-    async def wait(self) -> None:
-        if not self.may_write:
-            with contextlib.suppress(TimeoutError):
-                async with self._trickle, asyncio.timeout(_TRICKLE_S):
-                    await self._may_write.wait()
-
-    def end_soon(self) -> None:
-        self._expiry = asyncio.get_running_loop().call_later(_WATCH_LINGER_S, self.end)
-
-    def end(self) -> None:
-        if self._watching:
-            self._watching.cancel()
-        self._watching = None
-        self._may_write.set()
-
-    async def _watch(self) -> None:
-        server = self._fleet.coordinating_server(self._site)
-        with contextlib.suppress(StoreError):  # it only saves time
-            while True:
-                request = WatchTurn(urgency=self._urgency, is_paused=not self._may_write.is_set())
-                self._may_write.clear() if await server.call(request, bool) else self._may_write.set()
-        self._may_write.set()
-
-
 class PackWriter:
     def __init__(
         self,
@@ -115,12 +70,14 @@ class PackWriter:
         hold: Hold,
         copy_to: Sequence[str],
         urgency: Urgency,
+        priority: Priority,
         through_servers: Callable[[Chunks], Awaitable[None]],
     ) -> None:
         self._fleet, self._hold, self._copy_to, self._urgency = fleet, hold, list(copy_to), urgency
         self._site = fleet.network.identity.site
         self._through_servers = through_servers
-        self._turn = Turn(fleet, self._site, urgency)
+        self._turn = Turn(fleet, hold, urgency, priority)
+        self._priority = priority
         self._began_s = now_s()
         self._server: Server | None = None
         self._directory = PackDirectory(name="", most_bytes=0)
@@ -137,7 +94,7 @@ class PackWriter:
 
     @property
     def is_open(self) -> bool:
-        return self._open is not None or self._opening.locked()
+        return self._open is not None or self._opening.locked() or not self._turn.may_write
 
     async def _off_loop(self, work: Callable[..., T], *args: object) -> T:
         if self._hang:
@@ -187,6 +144,7 @@ class PackWriter:
             async def write() -> None:
                 try:
                     await self._off_loop(pack.write, places, chunks)
+                    self._turn.count(sum(map(len, chunks.values())))
                 except OSError as error:
                     self._give_up(error)
 
@@ -214,6 +172,7 @@ class PackWriter:
                 try:
                     if is_new(digest):
                         pack.write(pack.make_room({digest: data}), {digest: data})
+                        self._turn.count(len(data))
                 except OSError as error:
                     self._give_up(error)
                     failed[digest] = data
@@ -242,9 +201,12 @@ class PackWriter:
 
     async def _pack_to_write(self) -> _Pack | None:
         """Once it is this writer's turn. None if the chunks must go through the servers."""
-        if self._server:
+        async with self._opening:
+            if not (self._server or self._has_given_up):
+                await self._find_directory()
+        if self._server and not self._has_given_up:
             self._turn.begin()
-        await self._turn.wait()
+            await self._turn.wait()
         async with self._opening:
             if not self._has_given_up and not self._open:
                 self._open = await self._begin_pack()
@@ -267,11 +229,14 @@ class PackWriter:
             log.warning("the rest of this cut goes through the store's servers: %s", error)
         self._has_given_up = True
 
+    async def _find_directory(self) -> None:
+        try:
+            self._has_given_up |= not await self._open_directory()
+        except (OSError, StoreError) as error:
+            self._give_up(error)
+
     async def _begin_pack(self) -> _Pack | None:
         try:
-            if not self._server and not await self._open_directory():
-                self._has_given_up = True
-                return None
             if self._server and self._server.is_hung():  # only for now, since it may turn out to be slow
                 return None
             # What has not been handed over is in no count, so it must not run far ahead of the server's word.
@@ -287,7 +252,6 @@ class PackWriter:
                 self._server.unshared_since_s = now_s()  # a directory of the same name on this node's own disk
             self._give_up(error)
             return None
-        self._turn.begin()
         if self._copy_to:
             self._seal_after(pack, max(_LEAST_STREAMED_S, _STREAMED_SHARE * (now_s() - self._began_s)))
         return pack
@@ -343,6 +307,7 @@ class PackWriter:
                     table_hash=table_hash,
                     copy_to=self._copy_to,
                     urgency=self._urgency,
+                    priority=self._priority.after(now_s() - self._began_s),
                 )
                 await or_elsewhere(self._ask_to_take(request), [self._server], lambda: self._send_again(pack))
             except (OSError, StoreError) as error:

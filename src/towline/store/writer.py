@@ -13,10 +13,11 @@ from concurrent.futures import Executor
 
 from blake3 import blake3
 
+from towline.host.clock import now_s
 from towline.host.tasks import batches, together
 from towline.protocol.base import Digest
 from towline.protocol.store import FINAL_CUT_AGAIN, MAX_DIGESTS, Claim, Hold, Put
-from towline.protocol.transfers import Urgency
+from towline.protocol.transfers import Priority, Urgency
 from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError, digest_of
 from towline.store.fleet import Fleet, worst
 from towline.store.hangs import SURELY_HUNG_S, or_elsewhere, unless_hung
@@ -50,7 +51,16 @@ def _broken_off() -> StoreError:
 
 
 class SiteWriter:
-    def __init__(self, fleet: Fleet, site: str, hold: Hold, copy_to: Sequence[str], urgency: Urgency) -> None:
+    def __init__(
+        self,
+        fleet: Fleet,
+        site: str,
+        hold: Hold,
+        copy_to: Sequence[str],
+        urgency: Urgency,
+        priority: Priority = Priority(),
+    ) -> None:
+        self._priority, self._began_s = priority, now_s()
         self._fleet, self._site, self._hold, self._urgency = fleet, site, hold, urgency
         self._copy_to = [other for other in copy_to[: fleet.network.deployment.copies] if other != site]
         self._preferred = copy_to
@@ -68,7 +78,9 @@ class SiteWriter:
         # A pack is written without a look at what the site has, so each try would store the output once more.
         self._is_repeat = hold.cut >= FINAL_CUT_AGAIN
         is_packed = is_own_cut and not self._is_repeat
-        self._packs = PackWriter(fleet, hold, self._copy_to, urgency, self._through_servers) if is_packed else None
+        self._packs = (
+            PackWriter(fleet, hold, self._copy_to, urgency, priority, self._through_servers) if is_packed else None
+        )
 
     async def put(self, data: Data) -> Digest:
         view = memoryview(data).cast("B")
@@ -197,6 +209,7 @@ class SiteWriter:
         had: dict[Digest, int] = {}
         for batch in batches(digests, MAX_DIGESTS):
             claim = Claim(digests=list(batch), hold=self._hold, copy_to=self._copy_to, urgency=self._urgency)
+            claim.priority = self._priority.after(now_s() - self._began_s)
             had |= await server.call(claim, dict[Digest, int])
         return had
 
@@ -222,5 +235,6 @@ class SiteWriter:
             )
         elif missing:
             put = Put(hold=self._hold, copy_to=self._copy_to, urgency=self._urgency)
+            put.priority = self._priority.after(now_s() - self._began_s)
             if set(await server.call(put, list[Digest], list(missing.values()))) != missing.keys():
                 raise StoreError(f"{server} received other data than was sent")

@@ -52,6 +52,7 @@ class Checkpoints:
         self._is_cutting_between_steps = False
         self._changes, self._report = changes, report
         self._ordered: TakeCut | None = None
+        self._ordered_s = 0.0
         self._incarnation = incarnation
         self._answered = self._unasked = -1
         self._answer: Report | None = None
@@ -70,7 +71,7 @@ class Checkpoints:
         elif order.cut == self._answered and self._answer:
             self._report(self._answer)
         elif self._ordered is None or order.cut > self._ordered.cut:
-            self._ordered, self._cutter.deliveries.terms = order, order.delivery
+            self._ordered, self._ordered_s, self._cutter.deliveries.terms = order, now_s(), order.delivery
             self._waits_until_s = (
                 math.inf if self._only_between_steps or self._is_asking else now_s() + order.boundary_within_s
             )
@@ -264,17 +265,24 @@ class Checkpoints:
         with contextlib.suppress(CannotCut, TimeoutError):
             async with asyncio.timeout(2 * order.head_start_s):
                 capture = await self._cutter.capture(copy_to=order.copy_to, urgency=order.urgency)
-                await self._cutter.store(capture, order.cut, order.copy_to, urgency=order.urgency)
+                await self._cutter.store(capture, order.cut, order.copy_to, (), order.urgency, order.priority)
                 await asyncio.sleep(order.head_start_s)
         await self._cutter.end()
 
     async def _write(self, capture: Capture, order: TakeCut) -> CutStored:
         started_s = now_s()
+        priority = order.priority.after(started_s - self._ordered_s)
         self._is_writing = True
         self._changes.notify()
         try:
             written = await self._cutter.store(
-                capture, order.cut, order.copy_to, order.next_nodes, order.urgency, may_be_last=order.stay_parked
+                capture,
+                order.cut,
+                order.copy_to,
+                order.next_nodes,
+                order.urgency,
+                priority,
+                may_be_last=order.stay_parked,
             )
         finally:
             self._is_writing = False

@@ -30,7 +30,7 @@ from towline.protocol.queue_calls import ScriptState
 from towline.protocol.snapshot import SNAPSHOT_VERSION, Snapshot
 from towline.protocol.steps import Step
 from towline.protocol.store import Hold
-from towline.protocol.transfers import Urgency
+from towline.protocol.transfers import Priority, Urgency
 from towline.protocol.user_events import Position
 from towline.store.api import StoreError
 from towline.store.client import StoreClient
@@ -187,6 +187,7 @@ class Cutter:
         copy_to: Sequence[str] = (),
         next_nodes: Sequence[Endpoint] = (),
         urgency: Urgency = Urgency.RESTART,
+        priority: Priority = Priority(),
         *,
         may_be_last: bool = False,
     ) -> Written:
@@ -199,6 +200,7 @@ class Cutter:
                     copy_to=list(copy_to),
                     next_nodes=list(next_nodes),
                     urgency=urgency,
+                    priority=priority,
                 )
                 request.confirm_at = self._where_to_confirm(capture, may_be_last or not copy_to)
                 return await self._write(capture, request)

@@ -234,7 +234,8 @@ class NodeCuts:
 
     async def _write(self, cut: NodeCut, step: gang.Store) -> gang.NodeStored:
         site = site_to_write(self._store, step.copy_to)
-        writer = self._store.writer(site, Hold.of_cut(self._incarnation, step.cut), step.copy_to, step.urgency)
+        hold = Hold.of_cut(self._incarnation, step.cut)
+        writer = self._store.writer(site, hold, step.copy_to, step.urgency, step.priority)
         with contextlib.closing(Announcer(site, lambda: self._dial_next_node(step.next_nodes))) as announcer:
             counting = CountingWriter(writer, self._sizes, announcer if step.next_nodes else None, self._manifests)
             try:

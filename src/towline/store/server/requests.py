@@ -12,7 +12,6 @@ from typing import assert_never, cast, get_args
 
 from msgspec.structs import replace
 
-from towline.host.clock import now_s
 from towline.host.tasks import uninterrupted
 from towline.net.link import Link
 from towline.protocol.base import Digest, Message
@@ -28,6 +27,7 @@ from towline.protocol.store import (
     CheckRoot,
     CheckRoots,
     Claim,
+    CompareTallies,
     Deliver,
     DiskAge,
     DropPack,
@@ -51,6 +51,7 @@ from towline.protocol.store import (
     Put,
     Request,
     Reserve,
+    Steer,
     StoreDatasetFiles,
     Sweep,
     Usage,
@@ -70,18 +71,20 @@ from towline.store.server.datasets.service import DatasetService
 from towline.store.server.delivery.service import DeliveryService
 from towline.store.server.fence import FOREIGN, SET_ASIDE, Fence, halt_id
 from towline.store.server.fetching import Fetcher
+from towline.store.server.file_system_turns import FileSystemTurns
 from towline.store.server.forwarding import Forwarder
 from towline.store.server.inspection import TRUSTED_S
 from towline.store.server.left_reports import LeftReports
+from towline.store.server.line import Line, Transfer
 from towline.store.server.marking import Marker
 from towline.store.server.mirror import MirrorFile
 from towline.store.server.own_packs import OwnPacks
 from towline.store.server.pacing import Pacer
-from towline.store.server.precedence import FirstSeen, RightOfWay, Window
 from towline.store.server.puts import Puts
 from towline.store.server.reconcile import reconcile, retry_unreadable
 from towline.store.server.roots import Roots
 from towline.store.server.sending import Sender, Sending
+from towline.store.server.window import Window
 from towline.store.wire import MAX_HEADER_BYTES, MAX_LEADER_HEADER_BYTES, Chunks, Header, Wire, decode
 
 _TRANSFERS_AT_ONCE = 32  # of each kind and for each site, so that one cannot starve or deadlock another
@@ -90,7 +93,8 @@ _READERS: set[Role] = set(get_args(Role)) - {"gateway"}
 _WRITERS: set[Role] = {"user", "admin", "proxy", "coordinator", "store"}
 _ROLES: list[tuple[tuple[type, ...], set[Role]]] = [
     ((Get, GetThrough, GetUsage, ReadInPlace), _READERS),
-    ((Deliver,), {"coordinator"}),
+    ((Deliver, Steer), {"coordinator"}),
+    ((CompareTallies,), {"store"}),
     ((ListDelivered,), {"coordinator", "proxy"}),
     ((SurveyDataset, ListDataset, ReadDataset), _READERS),
     ((StoreDatasetFiles,), {"user", "admin", "coordinator"}),
@@ -128,6 +132,7 @@ class Requests:
         self._fence = Fence(store.index, fleet.network.authority_mark, _bucket_asker(store))
         self.mirror = MirrorFile(store.index)
         self._pacer = Pacer(fleet, self._site)
+        self._line = Line(fleet, lambda: self._windows[Put, self._site].bytes_s + self._file_system.bytes_s)
         own_packs = OwnPacks(store, fleet.background)
         self._puts = Puts(store, own_packs)
         self._arrivals = Arrivals(fleet.network.deployment.timing.lease_s)
@@ -145,8 +150,8 @@ class Requests:
         self._windows: dict[object, Window] = defaultdict(lambda: Window(_TRANSFERS_AT_ONCE))
         self._windows[Put, self._site] = Window(_TRANSFERS_AT_ONCE, _PUT_DELAY_S)
         self._left_reports = LeftReports(store.index, fleet.network.deployment.timing.patience_s)
-        self._first_seen = FirstSeen()
-        self._file_system = RightOfWay()
+        self._reads = {urgency: Transfer(urgency) for urgency in Urgency}
+        self._file_system = FileSystemTurns(fleet.background)
         fleet.servers(self._site)[int(identity.name)].shortcut = self._shortcut
 
     def _shortcut(self, request: Message) -> Awaitable[object] | None:
@@ -210,7 +215,7 @@ class Requests:
 
     @contextlib.asynccontextmanager
     async def _turn(self, wire: Wire, request: Request, size_bytes: int) -> AsyncIterator[None]:
-        """Whatever moves chunks waits for a place, in the order of its urgency."""
+        """Whatever moves chunks waits for a place, in the order of the site's line."""
         if not isinstance(request, Put | Get | GetThrough) or (isinstance(request, Get) and not request.digests):
             yield
             return
@@ -218,26 +223,26 @@ class Requests:
         if isinstance(request, Put):
             if self._store.medium.writes_hung_s:  # what it took in would stay in memory, even once the caller had gone
                 await wire.while_working(asyncio.ensure_future(self._store.medium.until_not_hung()))
-            rank = self._first_seen.rank(request.hold, urgency if size_bytes >= BULK_BYTES else Urgency.RESCUE)
+            transfer, is_small = self._line.write(request.hold, urgency, request.priority), size_bytes < BULK_BYTES
         else:
-            rank = urgency, now_s()
+            transfer, is_small = self._reads[urgency], False
             uplink = self.sender.uplink
             if wire.peer.site != self._site and urgency >= Urgency.PERIODIC and uplink.must_wait(urgency):
                 await wire.while_working(asyncio.ensure_future(uplink.await_turn(urgency)))
         window = self._windows[type(request), wire.peer.site]
-        if not window.try_enter(rank):
-            entering = asyncio.ensure_future(window.enter(rank))
+        if not (place := window.try_enter(transfer, is_small=is_small)):
+            entering = asyncio.ensure_future(window.enter(transfer, is_small=is_small))
             try:
-                await wire.while_working(entering)
+                place = await wire.while_working(entering)
             except BaseException:
                 if entering.done() and not entering.cancelled():
-                    window.leave(rank[0])
+                    entering.result().leave()
                 raise
-        began_s = now_s()
         try:
             yield
+            place.leave(size_bytes)
         finally:
-            window.leave(rank[0], now_s() - began_s if size_bytes > MAX_CHUNK_BYTES // 4 else None)
+            place.leave()
 
     async def _answer(self, peer: Identity, request: Request, chunks: Chunks) -> object:
         if isinstance(request, Deliver | MakeDurable | CheckRoot | BeginCollection | MarkRoots | CheckRoots | Sweep):
@@ -293,7 +298,12 @@ class Requests:
                 await self._left_reports.keep(peer.site, request.report)
                 return None
             case WatchTurn():
-                return await self._file_system.watch(request.urgency, request.is_paused)
+                transfer = self._line.write(request.hold, request.urgency, request.priority)
+                return await self._file_system.watch(transfer, request.node, request.is_paused, request.wrote_bytes)
+            case CompareTallies():
+                return self._line.compare(peer.name, request.own)
+            case Steer():
+                return self._line.steer(request.orders)
             case Pull():
                 await self._puller.pull(request)
                 return None

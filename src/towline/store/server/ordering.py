@@ -1,0 +1,89 @@
+"""The order in which a site serves its transfers. Every server works it out from the same facts.
+
+1. The more urgent goes first.
+2. Within one urgency, a transfer that is nearly done is never overtaken.
+3. Then the earlier deadline goes first, then the greater worth for each byte left, then the older.
+4. When not all rescues can meet their deadlines, those with most to lose for each byte keep their places. The others
+   follow, since the estimate may be wrong.
+5. The planner knows nothing of uploads and outputs. Each goes ahead of the first transfer that has more bytes left.
+"""
+
+import bisect
+import itertools
+import math
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+from towline.protocol.transfers import Urgency
+
+_NEARLY_DONE = 0.05  # of its size is left
+_MARGIN = 1.2  # a rescue lets a less valuable one pass only if it would still be on time at a rate this much lower
+
+
+@dataclass(eq=False)
+class Standing:
+    """The facts by which one transfer is ordered."""
+
+    name: str
+    urgency: Urgency
+    since_s: float = 0.0
+    due_s: float = math.inf
+    worth_s: float = 0.0
+    size_bytes: int = 0  # 0 if nobody knows
+    done_bytes: int = 0
+
+    @property
+    def left_bytes(self) -> float:
+        """One that has outgrown its expected size is taken to go on for as long again."""
+        return max(abs(self.size_bytes - self.done_bytes), 1) if self.size_bytes else math.inf
+
+    @property
+    def is_nearly_done(self) -> bool:
+        return self.left_bytes <= _NEARLY_DONE * self.size_bytes
+
+    @property
+    def is_planned(self) -> bool:
+        return self.due_s < math.inf or self.worth_s > 0
+
+
+def _by_worth(each: Standing) -> tuple[float, float, float, str]:
+    return -each.worth_s / each.left_bytes, each.left_bytes, each.since_s, each.name
+
+
+def _by_deadline(each: Standing) -> tuple[float, tuple[float, float, float, str]]:
+    return each.due_s, _by_worth(each)
+
+
+def _most_saved(rescues: list[Standing], start_s: float, bytes_s: float) -> list[Standing]:
+    kept, late = list[Standing](), list[Standing]()
+    for rescue in sorted(rescues, key=_by_worth):
+        at = bisect.bisect_right(kept, rescue.due_s, key=lambda each: each.due_s)
+        trial = [*kept[:at], rescue, *kept[at:]]
+        takes_s = list(itertools.accumulate(each.left_bytes / bytes_s for each in trial))
+        passed = zip(trial[at + 1 :], takes_s[at + 1 :], strict=True)
+        if start_s + takes_s[at] <= rescue.due_s and all(start_s + _MARGIN * s <= each.due_s for each, s in passed):
+            kept = trial
+        else:
+            late.append(rescue)
+    return kept + late
+
+
+def _within_urgency(peers: list[Standing], now_s: float, bytes_s: float) -> list[Standing]:
+    ending = sorted((each for each in peers if each.is_nearly_done), key=_by_deadline)
+    line = sorted((each for each in peers if each.is_planned and not each.is_nearly_done), key=_by_deadline)
+    if bytes_s and peers[0].urgency == Urgency.RESCUE:
+        racing = [each for each in line if each.size_bytes and each.due_s < math.inf]
+        saved = iter(_most_saved(racing, now_s + sum(each.left_bytes for each in ending) / bytes_s, bytes_s))
+        line = [next(saved) if each.size_bytes and each.due_s < math.inf else each for each in line]
+    at = 0
+    for other in sorted((each for each in peers if not (each.is_planned or each.is_nearly_done)), key=_by_worth):
+        while at < len(line) and line[at].left_bytes <= other.left_bytes:
+            at += 1
+        line.insert(at, other)
+    return ending + line
+
+
+def in_order(transfers: Iterable[Standing], now_s: float, bytes_s: float = 0.0) -> list[Standing]:
+    """`bytes_s` is the rate that they share, or 0 if it is not known."""
+    classes = itertools.groupby(sorted(transfers, key=lambda each: each.urgency), lambda each: each.urgency)
+    return [each for _, peers in classes for each in _within_urgency(list(peers), now_s, bytes_s)]

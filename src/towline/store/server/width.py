@@ -1,0 +1,37 @@
+"""Finds how many should be served at once: the fewest that reach the highest total rate.
+
+No rate is configured or predicted. Now and then twice as many are tried, or a third fewer, and the rate of that trial
+is compared with the rate just before it. A trial that succeeds is followed by the next in the same direction.
+"""
+
+import itertools
+import math
+
+_MORE, _FEWER = 2.0, 2 / 3
+_WORTH_MORE = 1.2  # the rate must rise by this factor for more to be served
+_WORTH_FEWER = 0.93
+_TRIALS = (_MORE, 1.0, 1.0, _FEWER, 1.0, 1.0, 1.0)
+
+
+class Width:
+    def __init__(self, least: int, most: int) -> None:
+        self._least, self._most = least, most
+        self._found = float(least)
+        self._trials = itertools.cycle(_TRIALS)
+        self._factor = 1.0
+        self._usual_bytes_s = 0.0
+
+    def places(self, at_least: float = 0.0) -> int:
+        """`at_least`: so many are served anyway, for another reason."""
+        return min(math.ceil(max(max(self._found, at_least) * self._factor, at_least, self._least) - 0.5), self._most)
+
+    def note(self, bytes_s: float, at_least: float = 0.0) -> None:
+        """Takes the rate that `places` have reached while others waited. It may then give another number."""
+        needed = _WORTH_MORE if self._factor > 1 else _WORTH_FEWER
+        tried, usual = self.places(at_least), math.ceil(max(self._found, at_least) - 0.5)
+        if self._factor == 1.0 or tried == usual:
+            self._usual_bytes_s, self._factor = bytes_s, next(self._trials)
+        elif bytes_s >= needed * self._usual_bytes_s and bytes_s > 0:
+            self._found, self._usual_bytes_s = tried, bytes_s
+        else:
+            self._factor = 1.0
