@@ -40,6 +40,7 @@ def test_three_hundred_members_fit_one_screen_and_their_output_cannot_drive_the_
     lines = shown(views.job_list(ensemble()))
     assert len(lines) < 24 and all(line.isprintable() for line in lines)
     assert "164 137 40m00s 40m00s cut off cut off for 40m00s 40m00s ago: day 812 cfl 0.31" in lines
+    assert "mean time lost: 30m36s queued, 5m00s saving, 24s rolled back, 8s cut off" in lines
     assert "39 failed: rank 1 exited with status 2: STOP 2; rank 0 also wrote: no such grid" in lines
     assert any(line.startswith("67 40 2h00m 2h00m rolled back working") and "[red]<img" in line for line in lines)
 

@@ -187,3 +187,8 @@ def test_the_estimate_stays_while_a_member_moves():
     moving = working(2, 5, "queued", "queued", time_s=100, saved_s=5)
     moving.incarnations = [None]
     assert summarise([working(1, 5, time_s=100, saved_s=5), moving], 0).ends_in_s == 95
+
+
+def test_the_estimate_stands_still_while_the_members_are_cut_off():
+    paused = working(1, 40, "paused", "outage", time_s=100, running_since_at=900)
+    assert summarise([paused], 950).ends_in_s == summarise([paused], 990).ends_in_s == 60

@@ -189,3 +189,17 @@ def test_a_new_leader_knows_that_a_job_is_cut_off_and_what_it_last_printed():
             shown.add((status.state, status.last_output and status.last_output.text))
         scene.wait(1)
     assert shown == {("paused", "step 12")}
+
+
+def test_a_job_that_saved_itself_while_no_leader_saw_it_counts_that_outage_as_no_work():
+    scene = Scene(compute="b", timing=PATIENT)
+    job = running(scene)
+    scene.wait(20)
+    work_s = spent(scene, job).work_s
+    scene.faults.strike("coordinator_crash", "b", 100)
+    for allocation in list(scene.queues["b"].running):
+        scene.queues["b"].preempt(allocation, "preempted", 3 * PATIENT.lease_s)
+    scene.wait(110)
+    scene.until(lambda: len(scene.record(job).incarnations) > 1, 600, step_s=0.5)
+    assert "saved itself" in scene.story(job)
+    assert spent(scene, job).work_s < work_s + 3 * PATIENT.lease_s + 10 and spent(scene, job).lost_s["outage"] > 60

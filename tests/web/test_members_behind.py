@@ -131,3 +131,18 @@ def test_an_ensembles_range_lists_its_jobs_and_an_unknown_job_leaves_the_lists(s
     assert shown.rows("jobs")
     shown.browser.find_element(By.CSS_SELECTOR, "#ensembles button").click()
     assert shown.run("return byId('filter').value") == "job 28-327" and "of 300" in shown.text("more")
+
+
+def test_an_ensemble_shows_where_its_time_went_and_a_site_what_holds_it_back(shown):
+    assert shown.rows("ensembles")[0][4] == "30m 36s queued, 5m saving, 24s rolled back, 8s cut off"
+    limit = "its jobs stand still for 40% of their time while checkpoints leave it at 6 MB/s"
+    shown.sites[0] = SiteStatus(name="kestrel", reachable=True, bottleneck=limit, sick_nodes={"n7": "its disk is full"})
+    shown.await_refresh()
+    assert shown.rows("sites")[0][-1] == f"node n7 is sick: its disk is full; {limit}"
+
+
+def test_a_member_that_hangs_stays_listed_when_the_others_have_completed(shown):
+    completed = [members.member(number, "completed", None) for number in (1, 2)]
+    shown.timeline = timeline_of([*completed, members.member(3, silent_s=600, saving=200)])
+    shown.await_refresh()
+    assert [(row[0], row[5]) for row in shown.rows("behind")] == [("30", "silent for 10m")]

@@ -64,7 +64,7 @@ class Page(http.server.ThreadingHTTPServer):
         )
 
     def await_refresh(self):
-        self.timeline.title += "."
+        self.timeline.title = f"{self.text('title')}."
         wait_until(lambda: self.text("title") == self.timeline.title)
 
     def colour_at(self, time_s, y):
@@ -108,7 +108,7 @@ def page(tmp_path):
 
 
 def test_an_ensemble_has_a_line_and_its_members_are_found_paged_and_sorted(page):
-    ((jobs, name, _, counts, end),) = page.rows("ensembles")
+    ((jobs, name, _, counts, _, end),) = page.rows("ensembles")
     assert (jobs, name, counts) == ("28-327", "gyre", "290 queued, 10 completed") and "in about 2h 5m" in end
     assert page.rows("jobs")[0][0] == "327" and page.rows("jobs")[0][-1] == "marlin has no free slot"
     page.browser.find_element(By.ID, "next").click()

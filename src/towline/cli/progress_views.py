@@ -2,7 +2,7 @@
 
 from towline.protocol.jobs import JobStatus
 from towline.protocol.lags import Lag
-from towline.protocol.progress import USE_WORDS, TimeSpent
+from towline.protocol.progress import USE_WORDS, LostTo, TimeSpent
 
 
 def span(seconds: float) -> str:
@@ -12,14 +12,14 @@ def span(seconds: float) -> str:
     return f"{minutes}m{rest:02}s" if minutes else f"{rest}s"
 
 
-def losses(spent: TimeSpent) -> list[str]:
+def losses(lost_s: dict[LostTo, float]) -> list[str]:
     """The greatest first."""
-    causes = sorted(spent.lost_s.items(), key=lambda each: -each[1])
-    return [f"{span(lost_s)} {USE_WORDS[cause]}" for cause, lost_s in causes if lost_s >= 1]
+    causes = sorted(lost_s.items(), key=lambda each: -each[1])
+    return [f"{span(seconds)} {USE_WORDS[cause]}" for cause, seconds in causes if seconds >= 1]
 
 
 def lost_in_short(spent: TimeSpent) -> str:
-    parts = losses(spent)
+    parts = losses(spent.lost_s)
     return f"{span(spent.age_s - spent.work_s)} ({parts[0]})" if len(parts) > 1 else "".join(parts)
 
 

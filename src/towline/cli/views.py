@@ -18,7 +18,7 @@ from towline.cli.progress_views import span as span
 from towline.protocol.api import PilotStatus, SiteStatus
 from towline.protocol.ensembles import Legs, by_submission, summarise
 from towline.protocol.jobs import ENDED, JobState, JobStatus, ProgramSize, StoryLine
-from towline.protocol.lags import lags
+from towline.protocol.lags import lags, mean_lost_s
 from towline.protocol.networks import TCP
 from towline.protocol.reasons import in_one_line
 
@@ -178,6 +178,8 @@ def _array(jobs: Sequence[JobStatus], legs: Legs) -> RenderableType:
     if any(works_s):
         median = span(statistics.median_high(works_s))
         lines.append(Text(f"  work done: {span(works_s[0])} to {span(works_s[-1])}, with a median of {median}"))
+    if losses := progress_views.losses(mean_lost_s(jobs)):
+        lines.append(Text(f"  mean time lost: {', '.join(losses)}"))
     return Group(*lines, *behind)
 
 
@@ -199,7 +201,7 @@ def job_details(job: JobStatus) -> RenderableType:
     if spent := job.spent:
         now = f"; now {progress_views.present(spent)}" if spent.now else ""
         rows.append(("Work done", f"{span(spent.work_s)} of its age of {span(spent.age_s)}{now}"))
-        rows.append(("Time lost", ", ".join(progress_views.losses(spent)) or "next to none"))
+        rows.append(("Time lost", ", ".join(progress_views.losses(spent.lost_s)) or "next to none"))
     if job.last_output:
         rows.append(("Last output", progress_views.last_output(job)))
     if estimate := _estimate(summarise([job], time.time()).ends_in_s, "Should end"):

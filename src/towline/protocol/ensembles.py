@@ -10,7 +10,8 @@ from msgspec.structs import replace
 
 from towline.protocol.base import JobId, Record
 from towline.protocol.jobs import ENDED, JobState, JobStatus
-from towline.protocol.lags import Lag, lags
+from towline.protocol.lags import Lag, lags, mean_lost_s
+from towline.protocol.progress import LostTo
 
 _MOVE_S = 60.0  # a member that has run, and has been queued for less than this, is taken to be moving
 
@@ -24,6 +25,7 @@ class Ensemble(Record):
     ends_in_s: float | None  # None once it has ended, and while there is nothing to estimate from
     behind: list[Lag] = []
     held: int = 0  # of the queued ones
+    lost_s: dict[LostTo, float] = {}  # by a member, on average. Failed and cancelled ones are left out
 
 
 def by_submission(jobs: Iterable[JobStatus]) -> list[list[JobStatus]]:
@@ -66,10 +68,13 @@ def summarise(members: Sequence[JobStatus], now_at: float, legs: Legs | None = N
         sum(job.held and job.state == "queued" for job in present),
     )
     ends_in_s = None if has_legs else _ends_in_s(members, now_at)
-    return Ensemble(first.id, members[-1].id, first.name, first.user, counts, ends_in_s, lags(present), held)
+    behind, lost_s = lags(present), mean_lost_s(present)
+    return Ensemble(first.id, members[-1].id, first.name, first.user, counts, ends_in_s, behind, held, lost_s)
 
 
 def _ran_s(job: JobStatus, now_at: float) -> float:
+    if job.spent and not job.goes_on_from:  # whose account lacks the work that it has inherited
+        return job.spent.work_s
     return job.saved_s + (max(0.0, (job.ended_at or now_at) - job.running_since_at) if job.running_since_at else 0.0)
 
 

@@ -21,9 +21,21 @@ class Lag(Record):
     overdue_s: float = 0.0  # how much longer it has worked than any member that has completed, if that is much
 
 
+def _compared(members: Sequence[JobStatus]) -> list[tuple[JobStatus, TimeSpent]]:
+    return [(job, job.spent) for job in members if job.spent and job.state not in ("failed", "cancelled")]
+
+
+def mean_lost_s(members: Sequence[JobStatus]) -> dict[LostTo, float]:
+    totals_s = collections.defaultdict[LostTo, float](float)
+    for _, spent in (compared := _compared(members)):
+        for cause, lost_s in spent.lost_s.items():
+            totals_s[cause] += lost_s
+    return {cause: total_s / len(compared) for cause, total_s in totals_s.items()}
+
+
 def lags(members: Sequence[JobStatus]) -> list[Lag]:
     """Those that stand still come first, and then the furthest behind. It leaves out failed and unstarted members."""
-    compared = [(job, job.spent) for job in members if job.spent and job.state not in ("failed", "cancelled")]
+    compared = _compared(members)
     going = [
         (job, spent)
         for job, spent in compared
@@ -38,16 +50,15 @@ def lags(members: Sequence[JobStatus]) -> list[Lag]:
     if not any(job.last_output and spent.work_s - job.last_output.age_s > _LEAST_SILENT_S for job, spent in going):
         silences_s.clear()  # the model prints nothing as it runs
     longest_s = max((spent.work_s for job, spent in compared if job.state == "completed"), default=None)
-    mean_lost_s = collections.defaultdict[LostTo, float](float)
-    for _, spent in compared:
-        for cause, lost_s in spent.lost_s.items():
-            mean_lost_s[cause] += lost_s / len(compared)
+    if longest_s and all(spent.work_s > longest_s for _, spent in going):  # no sound member may be left to compare with
+        long_silence_s = _LEAST_SILENT_S
+    usual_lost_s = mean_lost_s(members)
     standing, behind = list[Lag](), list[Lag]()
     for job, spent in going:
         lag = Lag(job.id, 0.0, None, silent_s if (silent_s := silences_s.get(job.id, 0.0)) > long_silence_s else 0.0)
         if usual_work_s - spent.work_s > least_s:
             lag.behind_s = usual_work_s - spent.work_s
-            excess_s = {cause: lost_s - mean_lost_s[cause] for cause, lost_s in spent.lost_s.items()}
+            excess_s = {cause: lost_s - usual_lost_s[cause] for cause, lost_s in spent.lost_s.items()}
             lag.cause = max(excess_s, key=excess_s.__getitem__, default=None)
         if longest_s and spent.work_s - longest_s > max(_LEAST_BEHIND_S, _LEAST_OVERDUE_SHARE * longest_s):
             lag.overdue_s = spent.work_s - longest_s

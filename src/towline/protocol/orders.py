@@ -270,6 +270,7 @@ class CutStored(Message):
     at_boundary: bool = False
     unasked: bool = False
     is_under_notice: bool = False  # one of its pilots. The agent's news of that may come later than this report
+    ran_s: float | None = None  # of an unasked cut: how long the incarnation had lasted, without its stalls
 
 
 class CutFailed(Message):

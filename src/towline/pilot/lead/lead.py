@@ -94,7 +94,7 @@ class Lead:
         self._states = [NodeState(version=-1) for _ in self._gang.nodes]
         self._failure: Failure | None = None
         self._failed_step = -1, 0  # the newest launched step that has failed, and the node on which it first did
-        self._launched_s = now_s()
+        self._launched_s, self._stalled_s = now_s(), 0.0
         self._must_terminate = self._has_begun = False
         self._connected_by_s = 0.0
         self._while_running = Tasks(own.crash)
@@ -126,6 +126,8 @@ class Lead:
         def report(news: Report) -> None:
             if isinstance(news, CutStored | Exited | Terminated):
                 news.events = self._events.problems
+            if isinstance(news, CutStored) and news.unasked:
+                news.ran_s = now_s() - self._launched_s - self._stalled_s
             send(news)
 
         return report
@@ -387,18 +389,18 @@ class Lead:
         return None
 
     async def _report_each_beat(self) -> None:
-        reported, beats, total_s = None, 0, 0.0
+        reported, beats = None, 0
         while True:
             looked_s = now_s()
             await asyncio.sleep(self._beat_s)
-            total_s += now_s() - looked_s if reported else 0.0
+            self._stalled_s += now_s() - looked_s if reported else 0.0
             self._last_line.tell(self._states)
             beats = beats + 1 if (stall := self._stall()) else 0
             leased = all(state.leased for state in self._states)
             connecting = leased and now_s() < self._connected_by_s and 0 < beats < _CONNECTING_BEATS
             if stall != reported and not connecting:
                 reported = stall
-                self._report(Stalled(incarnation=self._incarnation, cause=stall, total_s=total_s))
+                self._report(Stalled(incarnation=self._incarnation, cause=stall, total_s=self._stalled_s))
 
     async def _report_profiles(self) -> None:
         started_s, gap_s = now_s(), FIRST_PROFILE_S

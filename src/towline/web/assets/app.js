@@ -1,10 +1,10 @@
 // The lists and a job's page. Users' text enters the page only as text nodes.
 
-const REFRESH_MS = 3000, SLOW_MS = 4000, PAGE_ROWS = 100, MOST_ENSEMBLES = 6, MOST_BEHIND = 5;
+const REFRESH_MS = 3000, SLOW_MS = 4000, PAGE_ROWS = 100, MOST_ENSEMBLES = 6, MOST_BEHIND = 5, MOST_SICK = 3;
 const NO_SERVER = "The page's server does not answer. If `towline web` has ended, run it again and open the address that it prints.";
 const NO_LEADER = "No coordinator answers. A new leader takes a few seconds. If this lasts, coordinators are cut off or have stopped: "
   + "jobs pause, and go on by themselves once those are back. `towline doctor` says which.";
-const FREE_TEXT = ["", "Name", "Ensemble", "User", "Members", "Last output", "Where or why"];
+const FREE_TEXT = ["", "Name", "Ensemble", "User", "Members", "Mean time lost", "Last output", "Where or why"];
 const STATES = ["running", "starting", "paused", "queued", "completed", "failed", "cancelled"];
 const byId = id => document.getElementById(id);
 const standalone = JSON.parse(byId("data").textContent);
@@ -182,9 +182,10 @@ function showEnsembles() {
   const ended = newest.filter(each => !isGoing(each)).slice(0, Math.max(0, MOST_ENSEMBLES - going.length));
   const end = ({ends_in_s, held}) => held ? `not while ${counted(held, "member")} ${held === 1 ? "is" : "are"} held`
     : ends_in_s === null ? "not known yet" : `in about ${duration(ends_in_s)}, at ${clock(timeline.now_s + ends_in_s)}`;
-  fillTable("ensembles", ["Jobs", "Ensemble", "User", "Members", "Ends"], [...going, ...ended].map(each => [
+  fillTable("ensembles", ["Jobs", "Ensemble", "User", "Members", "Mean time lost", "Ends"], [...going, ...ended].map(each => [
     element("button", `${each.first}-${each.last}`, {title: "List these jobs"}), each.name, each.user,
-    tally(state => each.counts[state]).flatMap((span, index) => index ? [", ", span] : [span]), isGoing(each) ? end(each) : "has ended",
+    tally(state => each.counts[state]).flatMap((span, index) => index ? [", ", span] : [span]), losses(each).join(", "),
+    isGoing(each) ? end(each) : "has ended",
   ]));
   const older = newest.length - going.length - ended.length;
   notice("older-ensembles", older ? `${counted(older, "older ensemble")} not shown. The list of jobs has all members.` : "");
@@ -202,6 +203,12 @@ function showBehind() {
   fillTable("behind", ["Job", "Name", "Work done", "Behind by", "Main cause", "Now", "Last output"], shown.map(lag => lagCells(jobs.get(lag.job))));
 }
 
+function notesOf(site) {
+  const sick = Object.entries(site.sick_nodes), more = sick.length - MOST_SICK;
+  const named = sick.slice(0, MOST_SICK).map(([host, why]) => `node ${host} is sick: ${why}`);
+  return [site.problem, ...named, more > 0 && `${counted(more, "more node")} too`, site.bottleneck].filter(Boolean).join("; ");
+}
+
 function showSites(sites) {
   const isDown = site => !site.reachable && !site.awaited, down = sites.filter(isDown).map(site => site.name);
   notice("unreachable", down.length ? `Out of reach: ${down.join(", ")}. Jobs there stand still.` : "");
@@ -209,7 +216,7 @@ function showSites(sites) {
     site.name, isDown(site) ? element("span", "unreachable", {className: "failed"}) : !site.reachable ? "reconnecting" : site.draining ? "draining" : "up",
     site.pilots_running, site.pilots_queued, `${site.slots_busy} of ${site.slots}`,
     site.granted_slot_s ? (site.useful_slot_s / site.granted_slot_s).toFixed(2) : "",
-    ...[site.stored_bytes, site.sent_bytes].map(bytes => site.is_storage_known ? amount(bytes) : "unknown"), site.problem ?? "",
+    ...[site.stored_bytes, site.sent_bytes].map(bytes => site.is_storage_known ? amount(bytes) : "unknown"), notesOf(site),
   ]));
 }
 

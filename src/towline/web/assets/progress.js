@@ -15,9 +15,12 @@ function timeBar(spent) {
   }), {className: "bar"});
 }
 
+// Of a job's account or an ensemble's, the greatest first.
+const losses = spent => usesOf(spent).filter(use => use !== "work").sort((a, b) => timeOf(spent, b) - timeOf(spent, a)).map(use => timeIn(spent, use));
+
 function lostInShort(spent) {
-  const [worst, next] = usesOf(spent).filter(use => use !== "work").sort((a, b) => timeOf(spent, b) - timeOf(spent, a));
-  return next ? `${duration(spent.age_s - spent.work_s)} (${timeIn(spent, worst)})` : worst ? timeIn(spent, worst) : "";
+  const [worst, next] = losses(spent);
+  return next ? `${duration(spent.age_s - spent.work_s)} (${worst})` : worst ?? "";
 }
 
 function present({spent, lag}) {

@@ -167,6 +167,8 @@ def _note_cut(change: Change, sheet: Timesheet, report: CutStored, use: TimeUse)
         _extend(sheet, job, taken_at)
         _lose(sheet, "saving", min(report.pause_s, sheet.work_s - before_s))
         _turn_to(use, sheet, job, taken_at)
+    if report.ran_s is not None:  # the ranks have stood still since the cut, and the report may have waited for long
+        _lose(sheet, "outage", sheet.work_s - sheet.earlier_work_s - report.ran_s)
     sheet.work_in_cuts_s = known | {report.cut: sheet.work_s}
 
 
