@@ -1,6 +1,6 @@
 # A whole-node job silently runs one rank, if it takes the count from the node's cores in a file that only the job makes
 
-**Open.** `tests/known_issues/cases/makefile-counts-too-few-cores/` shows it.
+**Fixed** by [giving a whole node a real size](../sizes-left-to-the-centre.md#a-real-size-in-place-of-the-search). `test_every_way_to_count_a_whole_nodes_cores_gives_its_size` in `tests/end_to_end/test_script_sizes.py` covers it. The search that is described below has been deleted.
 
 Kind: wrong answer
 Rank: 3

@@ -24,10 +24,12 @@ static int is_hidden_from(void *caller, const char *name, const char *value) {
     return *answer == '-';
 }
 
-/* See SCRIPTS_THREADS in pilot/node/environment.py. csh is the one shell that asks `getenv` whether a variable is set. */
+/* See SCRIPTS_THREADS in pilot/node/environment.py. csh is the one shell that asks `getenv` whether a variable is set.
+   `nproc` would give its value for the number of cores. */
 static int takes_default_threads(const char *name) {
     const char *program = program_invocation_short_name;
-    return !strcmp(name, "OMP_NUM_THREADS") && strcmp(program, "csh") && strcmp(program, "tcsh");
+    if (strcmp(name, "OMP_NUM_THREADS") || !strcmp(program, "csh") || !strcmp(program, "tcsh")) return 0;
+    return strcmp(program, "nproc") || !getenv("TOWLINE_NODE_CORES");
 }
 
 /* libc's is not called, since allocators ask for variables before dlsym can run. */

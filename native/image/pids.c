@@ -123,11 +123,31 @@ EXPORT int sigqueue(pid_t pid, int signal, union sigval value) {
 /* Calls whose first argument is a process or a thread. */
 #define AIMED(function, version, parameters, ...) \
     EXPORT int function parameters { return ATOMICALLY(NEXT_AT(function, version)(host_task(id), ##__VA_ARGS__)); }
-AIMED(sched_getaffinity, "GLIBC_2.3.4", (pid_t id, size_t size, cpu_set_t *set), size, set)
 AIMED(sched_getscheduler, 0, (pid_t id))
 AIMED(sched_setscheduler, 0, (pid_t id, int policy, const struct sched_param *settings), policy, settings)
 AIMED(sched_getparam, 0, (pid_t id, struct sched_param *settings), settings)
 AIMED(sched_setparam, 0, (pid_t id, const struct sched_param *settings), settings)
+
+/* A batch script finds as many cores as the node that it asked for has, however its slots are spread over real nodes.
+   They are its own, and then the lowest others. */
+static void show_scripts_cores(size_t size, cpu_set_t *set) {
+    const char *text = getenv("TOWLINE_NODE_CORES");
+    int excess = text ? CPU_COUNT_S(size, set) - atoi(text) : 0;
+    for (size_t core = 8 * size; excess > 0 && core--;) {
+        excess -= !!CPU_ISSET_S(core, size, set);
+        CPU_CLR_S(core, size, set);
+    }
+    for (size_t core = 0; excess < 0 && core < 8 * size; core++) {
+        excess += !CPU_ISSET_S(core, size, set);
+        CPU_SET_S(core, size, set);
+    }
+}
+
+EXPORT int sched_getaffinity(pid_t id, size_t size, cpu_set_t *set) {
+    int result = ATOMICALLY(NEXT_AT(sched_getaffinity, "GLIBC_2.3.4")(host_task(id), size, set));
+    if (!result) show_scripts_cores(size, set);
+    return result;
+}
 
 EXPORT int sched_setaffinity(pid_t id, size_t size, const cpu_set_t *set) {
     set = within_rank_cores(&size, set);

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from towline.batch.earlier_chains import with_own_lines
 from towline.batch.next_jobs import Caller, next_job
+from towline.batch.whole_nodes import whole_nodes_of
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import JobSpec, Program, SuccessCheck
 from towline.protocol.levels import LEVEL
@@ -25,7 +26,7 @@ def stored(lines, *, is_first=False, **fields):
 
 
 def submitted_by(spec, lines, *options):
-    caller = Caller(spec, "1", "/run", {}, {}, Submitter(), 0o22, {}, LEVEL)
+    caller = Caller(spec, "1", "/run", {}, {}, Submitter(), 0o22, {}, LEVEL, whole_nodes_of(None))
     return next_job("slurm", [*options, "leg"], script(lines), caller, "2").spec
 
 

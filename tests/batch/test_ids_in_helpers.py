@@ -4,6 +4,7 @@ import pytest
 
 from tests.batch.test_earlier_chains import stored
 from towline.batch.next_jobs import Caller, next_job
+from towline.batch.whole_nodes import whole_nodes_of
 from towline.programs.environment import Shell
 from towline.protocol.levels import LEVEL
 
@@ -33,6 +34,17 @@ def test_the_scripts_that_it_runs_count_and_those_that_it_submits_do_not(tmp_pat
     for name, code in SCRIPTS.items():
         (tmp_path / name).write_text(f"#!/bin/sh\n{code}\n")
     shell.submits, shell.code, shell.login = True, set(tmp_path.iterdir()), None
-    caller = Caller(stored([]), "1", "/run", {}, {}, shell.notes([], with_home=False, with_paths=True), 0, {}, LEVEL)
+    caller = Caller(
+        stored([]),
+        "1",
+        "/run",
+        {},
+        {},
+        shell.notes([], with_home=False, with_paths=True),
+        0,
+        {},
+        LEVEL,
+        whole_nodes_of(None),
+    )
     call = next_job("slurm", ["--array=1-2", "array"], f"#!/bin/sh\n#SBATCH -n 1\n{line}\n", caller, "2")
     assert call.spec.queue.shared_id == shared_id

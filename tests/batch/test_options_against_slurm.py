@@ -20,6 +20,7 @@ from towline.batch.launchers.slots import choose_slots
 from towline.batch.plan import programs_for, queue_job
 from towline.batch.slurm import OPTIONS
 from towline.batch.variables import file_name, script_variables
+from towline.batch.whole_nodes import WholeNodes
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import JobSpec, Program
 from towline.protocol.queue_nodes import nodes_of
@@ -56,6 +57,7 @@ UNCOMPARED = re.compile(r"_(MEM_BIND\w*|CPU_FREQ_REQ|NETWORK|PROFILE|QOS|(START|
 STEPS = ["srun", "srun --overlap -c1"]  # without that flag it may sleep for minutes, if the first is still ending
 SCRIPT = "#!/bin/sh\n#SBATCH -p low\n#SBATCH {}\nenv | grep ^SLURM >variables\n"
 SCRIPT += "".join(f"{step} echo | wc -l >>ranks\n" for step in STEPS)
+CPUS = 4
 SETTINGS = """\
 SelectType=select/cons_tres
 SelectTypeParameters=CR_CPU
@@ -74,13 +76,13 @@ def by_towline(probe):
     """The script's variables, its files, and the ranks of each step. None stands for a step that fails the job."""
     request = read_directives("job", list(directives_in(text := SCRIPT.format(probe))), "slurm", {})
     members = parse_array(request.array)[0] if request.array else []
-    programs = programs_for(request, Program(ranks=1, argv=[], executable=""), text)
-    queue = queue_job(request, members, "/")
+    whole = WholeNodes(CPUS if "--exclusive" in probe else 1, 1 << 20)  # this cluster shares its nodes by cores
+    programs = programs_for(request, Program(ranks=1, argv=[], executable=""), text, whole)
+    queue = queue_job(request, members, "/", whole=whole)
     spec = JobSpec(programs=programs, inputs="", batch=True, queue=queue, name=request.name or "job")
     spec.member = min(members, default=None)
     variables, ranks = script_variables(spec, queue, "1", {}, "login", 0), []
     job = Allocation(spec.ranks, "mpich", nodes_of(spec), bool(programs[0].slots_by_node))
-    job.is_size_open = queue.node_size == "open"
     for line in STEPS:
         try:
             step = read_request([*line.split(), "a"], {k.encode(): v.encode() for k, v in variables.items()}, b"/", job)

@@ -4,17 +4,22 @@ import re
 
 import pytest
 
+from towline.batch.whole_nodes import WholeNodes, whole_nodes_of
 from towline.client import Job, Refusal
 from towline.client.batch_jobs import read_batch_script
+from towline.embedded import describe_local
 from towline.protocol.jobs import Program
 from towline.protocol.queue_nodes import hosts_in
+
+ONE_CORE = WholeNodes(1, 1000)  # so that only the directives and the steps give a size
 
 
 @pytest.fixture
 def read(tmp_path):
-    def read(lines, **fields):
+    def read(lines, whole=ONE_CORE, **fields):
         (tmp_path / "job").write_bytes(lines if isinstance(lines, bytes) else f"#!/bin/sh\n{lines}\n".encode())
         job, script = read_batch_script(Job(command="job", input=tmp_path, **fields))
+        script.whole_nodes = whole
         script.queue_job(tmp_path, [], "")
         programs = script.sized(Program(ranks=1, argv=[], executable=""))
         return job, [
@@ -52,10 +57,6 @@ def read(tmp_path):
         ("#SBATCH --exclusive -n 2\ncase $1 in\na) N=2;;\nb) N=512;;\nesac\nsrun -n $N a", [(2, 1, 0)]),
         ("#SBATCH --exclusive -n 2\nC=2\n[ $1 ] && C=64\nsrun -c $C a || srun -n 64 a", [(2, 2, 0)]),
         ("#SBATCH --exclusive -n 2\nbig() {\n srun -n 64 a\n}\ncat >b <<E\nsrun -n 64 -c 8 a\nE", [(2, 1, 0)]),
-        ("#SBATCH --exclusive -n 1\nN=${SLURM_NTASKS:-$(nproc)}\nmpirun -np $N a", [(1, 1, 0)]),
-        ("#SBATCH --exclusive -n 1\nmpirun -np ${N:-${SLURM_NPROCS-${SLURM_CPUS_ON_NODE}}} a", [(1, 1, 0)]),
-        ('#SBATCH --exclusive -n 1\nN=$SLURM_NTASKS\n[ -z "$N" ] && N=$(nproc)\nsrun -n $N a', [(1, 1, 0)]),
-        ('#SBATCH -N 1\nif [ -n "$SLURM_JOB_ID" ]; then N=1; else N=$(nproc); fi\nsrun -n $N a', [([1], 1, 0)]),
         ("#SBATCH -N 2 --sockets-per-node=2 --cores-per-socket=3\nmpiexec ./a", [([6, 6], 1, 0)]),
         ("#SBATCH -N 2 --threads-per-core=1\nsrun -n 8 a", [([4, 4], 1, 0)]),
         ("#SBATCH -w n[1-3] --ntasks-per-node=2", [([2, 2, 2], 1, 0)]),
@@ -66,6 +67,40 @@ def read(tmp_path):
 )
 def test_sizes(read, lines, sizes):
     assert read(lines)[1] == sizes
+
+
+@pytest.mark.parametrize(
+    ("lines", "fields", "sizes"),
+    [
+        ("#SBATCH -N 2\nmpirun ./a -n 3", {}, [([8, 8], 1, 0)]),
+        ("#SBATCH -N 2 --mem=800\nsrun -n 4 a", {}, [([8, 8], 1, 100)]),
+        ("#SBATCH -N 2\nsrun -n 20 a", {}, [([10, 10], 1, 0)]),
+        ("#SBATCH --exclusive -c 3\nmpiexec ./a", {}, [([2], 3, 0)]),
+        ("#SBATCH -A sea\n#PBS -l nodes=2\nmpiexec ./a", {}, [([8, 8], 1, 0)]),
+        ("#SBATCH -n 1 --exclusive", {}, [(1, 8, 0)]),
+        ("#SBATCH -N 2 --ntasks-per-node=3 --exclusive", {}, [([3, 3], 2, 0)]),
+        ("#SBATCH -N 1\n#SBATCH hetjob\n#SBATCH -n 2", {}, [([8], 1, 0), (2, 1, 0)]),
+        ("#SBATCH -N 2 --ntasks-per-node=3", {}, [([3, 3], 1, 0)]),
+        ("#SBATCH -N 2 --exclusive", {"ranks": 4}, [([2, 2], 1, 0)]),
+        ("#SBATCH -N 2 --exclusive", {"cores_per_rank": 4}, [([2, 2], 4, 0)]),
+    ],
+)
+def test_a_whole_node_has_the_deployments_size(read, lines, fields, sizes):
+    assert read(lines, WholeNodes(8, 64), **fields)[1] == sizes
+
+
+def test_whole_nodes_share_one_machine_and_elsewhere_must_fit(read):
+    assert read("#SBATCH -N 3", WholeNodes(8, 8, are_shares=True))[1] == [([2, 2, 2], 1, 0)]
+    with pytest.raises(Refusal, match=r"3 whole nodes of 8 cores .* slots with -n"):
+        read("#SBATCH -N 3", WholeNodes(8, 16))
+
+
+def test_a_whole_node_is_the_smallest_of_the_jobs_sites_unless_the_deployment_says(tmp_path):
+    deployment = describe_local(tmp_path, ("east", "west"), slots_per_node=8).deployment
+    deployment.sites["west"].slots_per_node = 6
+    assert [whole_nodes_of(deployment, sites).cores for sites in ([], ["east"])] == [6, 8]
+    deployment.whole_node_cores = 4
+    assert whole_nodes_of(deployment).cores == 4
 
 
 @pytest.mark.parametrize(
@@ -85,14 +120,6 @@ def test_sbatchs_variables_override_directives_and_fields_override_both(read, mo
     [
         ("#SBATCH -n 2\n#SBATCH --gres=gpu:1", "job, line 3, has #SBATCH --gres=gpu:1, which asks for GPUs"),
         ("#SBATCH --ntask=2", "may mean --ntasks or"),
-        ("#SBATCH -N 2\nmpirun ./a -n 3", "runs mpirun with no number of ranks"),
-        ("#SBATCH --exclusive -c 2\nmpiexec ./a", "slots with -n"),
-        ("#SBATCH -A sea\n#PBS -l nodes=2\nmpiexec ./a", "slots with -n"),
-        ("#SBATCH -N 2\nA=$SLURM_CPUS_ON_NODE\nB=$(( A * 2 ))\nsrun -n $B a", "gives srun $B ranks"),
-        ("#SBATCH -n 1 --exclusive\nmpirun -np $(nproc --all) a", "gives mpirun $(nproc --all) ranks"),
-        ("#SBATCH -N 2\nN=${SLURM_NTASKS:-$(nproc)}\nmpirun -np $N a", "gives mpirun $N ranks"),
-        ('#SBATCH -N 1\nif [ -n "$SLURM_JOB_ID" ]; then N=$(nproc); else N=1; fi\nsrun -n $N a', "gives srun $N"),
-        ("#SBATCH -N 2\nN=${N:-$(nproc)}\nmpirun -np $N a\nN=1", "gives mpirun $N ranks"),
         ("#SBATCH -F hosts", "only hosts says how many nodes"),
         ("#SBATCH --tides", "--tides, which is no option"),
         ("#SBATCH -n $N", "No shell expands"),

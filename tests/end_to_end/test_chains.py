@@ -98,7 +98,7 @@ def test_a_call_submits_once_however_often_it_is_repeated(lab, tmp_path):
     gates = tmp_path / "shared"
     gate = f"gate() {{ echo at $1; until [ -e {gates}/$1 ]; do sleep 0.1; done; }}"
     (inputs / "next.slurm").write_text(
-        f"#!/bin/bash\n#SBATCH -N 2\n{gate}\nscontrol show hostnames | while read a; do gate three; echo $a; done\n"
+        f"#!/bin/bash\n#SBATCH -N2 -n2\n{gate}\nscontrol show hostnames | while read a; do gate three; echo $a; done\n"
         "echo $SLURM_JOB_ID $(cat made)\n"
     )
     (inputs / "job.slurm").write_text(

@@ -48,10 +48,10 @@ def test_a_failure_gives_its_status_and_the_end_of_the_output(me):
     assert status["exit_status"] == 3 and "no restart file" in status["reason"]
 
 
-def test_a_step_that_counts_on_the_centres_cores_fails_the_job_with_a_remedy(me):
-    write(me, "#!/bin/sh\n#SBATCH -N 1\nsrun -n $((SLURM_NNODES * 2)) echo a; echo done")
-    assert "give the job's slots with -n" in me("run", "job.slurm", status=1).stderr
-    assert me("run", "-n", 2, "job.slurm").stdout == "a\na\ndone\n"
+def test_a_step_that_is_wider_than_a_whole_node_fails_the_job_with_a_remedy(me):
+    write(me, "#!/bin/sh\n#SBATCH -N 1\nsrun -n $((SLURM_NNODES * $1)) echo a; echo done")
+    assert "give the job's slots with -n" in me("run", "job.slurm", 2000, status=1).stderr
+    assert me("run", "-n", 2, "job.slurm", 2).stdout == "a\na\ndone\n"
 
 
 def test_pbs_gives_its_own_variables_and_files_and_only_the_variables_asked_for(me):

@@ -1,27 +1,32 @@
 """No model runs on fewer ranks or threads than its script meant."""
 
+import os
 import subprocess
+import sys
 
 import pytest
 
 from tests.end_to_end.test_directives import me, write  # noqa: F401
-from tests.support.command import shared_home  # noqa: F401
+from tests.support.command import shared_home, towline  # noqa: F401
+from towline.embedded import describe_local
+from towline.protocol.deployment import EMBEDDED
 
+CORES = len(os.sched_getaffinity(0))  # of the deployment on this machine
 COUNT = "echo $(mpiexec echo x | wc -l)"
 
 
-def test_whole_nodes_need_their_size_which_later_jobs_then_have(me):  # noqa: F811
+def test_later_jobs_have_the_size_that_whole_nodes_were_given(me):  # noqa: F811
     write(me, f"#!/bin/sh\n#SBATCH -N 1 --exclusive\n{COUNT}\nsbatch -Q next")
     write(me, "#!/bin/sh\n#SBATCH -N 2\nmpirun hostname | wc -l", "next")
-    assert "slots with -n" in me("run", "job.slurm", status=1).stderr
     assert me("run", "-n", 2, "job.slurm").stdout == "2\n4\n"
     write(me, "#!/bin/sh\n#SBATCH -N 1 -n 1\nsbatch next")
-    assert "next runs mpirun with no number of ranks" in me("run", "job.slurm", status=1).stderr
+    write(me, "#!/bin/sh\n#SBATCH -N 2\necho $SLURM_JOB_CPUS_PER_NODE", "next")
+    assert me("run", "job.slurm").stdout.split()[-1] == f"{CORES // 2}(x2)"
 
 
 def test_a_step_on_exclusive_nodes_runs_or_fails_the_job(me):  # noqa: F811
     write(me, "#!/bin/sh\n#SBATCH -N 1 -n 1 --exclusive\nsrun -c 2 echo a; srun -c $((1 + 2)) echo b; true")
-    failed = me("run", "job.slurm", status=1)
+    failed = me("run", "--cores-per-rank", 2, "job.slurm", status=1)
     assert failed.stdout == "a\n" and "--cores-per-rank" in failed.stderr
     assert me("run", "--cores-per-rank", 3, "job.slurm").stdout == "a\nb\n"
 
@@ -78,22 +83,29 @@ def test_intels_variables_mean_nothing_to_a_program_of_mpich(me):  # noqa: F811
     assert me("run", "job.slurm").stdout.count("x") == 2
 
 
-def test_a_called_script_cannot_count_a_whole_nodes_cores_in_any_leg(me):  # noqa: F811
-    write(me, "export MAKEFLAGS=-j$(nproc)\nsrun -n 1 echo a\nmpiexec -n $SLURM_CPUS_ON_NODE echo b", "model.sh")
-    write(me, "#!/bin/sh\n#SBATCH -N 1 --exclusive\nsh model.sh", "whole.slurm")
-    write(me, "#!/bin/sh\n#SBATCH -n 1\nsbatch -Q whole.slurm")
-    for script in ("whole.slurm", "job.slurm"):
-        failed = me("run", script, status=1)
-        assert failed.stdout == "a\n" and "slots with -n" in failed.stderr
-    assert me("run", "-n", 2, "whole.slurm").stdout == "a\nb\nb\n"
+@pytest.fixture
+def three_cores(towline):  # noqa: F811
+    describe_local(towline.home, slots_per_node=3, name=EMBEDDED)
+    return towline
 
 
-def test_nor_can_a_makefile_though_other_steps_run_beside_its_unused_target(me):  # noqa: F811
-    write(me, "all: ; @echo built\nrun: ; @mpiexec -n $(SLURM_CPUS_ON_NODE) $(EXE)", "Makefile")
-    write(me, "#!/bin/sh\n#SBATCH -N 1 --exclusive\nmake; mpiexec -n $SLURM_NNODES echo a; make run EXE=true")
-    failed = me("run", "job.slurm", status=1)
-    assert failed.stdout == "built\na\n" and "Makefile ran `mpiexec -n 1 true`" in failed.stderr
-    write(me, "mpiexec -n ${1:-$(nproc)} echo b", "go.sh")
-    for recipe, status in (("sh go.sh 1", 0), ("sh go.sh", 1)):
-        write(me, f"all: ; @true\nrun: ; @{recipe}", "Makefile")
-        assert ("go.sh ran" in me("run", "job.slurm", status=status).stderr) == status
+def test_every_way_to_count_a_whole_nodes_cores_gives_its_size(three_cores):
+    write(three_cores, "run: ; @mpiexec -n $(SLURM_CPUS_ON_NODE) echo x", "Makefile")
+    ways = [
+        "mpiexec echo x",
+        "make",
+        "read n < <(nproc); srun -n $n echo x",
+        'flags=(-n "$SLURM_CPUS_ON_NODE"); srun "${flags[@]}" echo x',
+        'srun -n $(scontrol show job $SLURM_JOB_ID | sed -n "s/.*NumCPUs=\\([0-9]*\\).*/\\1/p") echo x',
+        f"srun -n $({sys.executable} -c 'import os; print(len(os.sched_getaffinity(0)))') echo x",
+        "SLURM_NTASKS=$SLURM_CPUS_ON_NODE srun echo x",
+        "srun echo x",  # one a node, as under Slurm
+    ]
+    write(three_cores, "\n".join(["#!/bin/bash", "#SBATCH -N 1 --exclusive", *(f"echo $({way})" for way in ways)]))
+    assert three_cores("run", "job.slurm").stdout == "x x x\n" * 7 + "x\n"
+
+
+@pytest.mark.parametrize("directive", ["#SBATCH -n 1 --exclusive", "#SBATCH -N 1 -n 3"])
+def test_nproc_gives_the_nodes_cores_and_a_rank_has_one_thread(three_cores, directive):
+    write(three_cores, f"#!/bin/sh\n{directive}\nnproc; mpiexec -n 1 nproc")
+    assert three_cores("run", "job.slurm").stdout == "3\n1\n"

@@ -16,10 +16,11 @@ from towline.batch.directives import OPTIONS, directives_in, read_directives, re
 from towline.batch.earlier_chains import options_in
 from towline.batch.login_profile import after_profile
 from towline.batch.own_options import combined, likeness_of, options_for, override, own_lines, settled_by, success_check
-from towline.batch.plan import programs_for, queue_job, refuse_unknown_ranks
+from towline.batch.plan import programs_for, queue_job
 from towline.batch.request import Request, take_options
 from towline.batch.script_uses import meaning_of_shared_id, names_run_by, shared_id_in
 from towline.batch.variables import names_in_folders
+from towline.batch.whole_nodes import WholeNodes
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import JobSpec, Program
 from towline.protocol.levels import Since
@@ -45,6 +46,7 @@ class Caller:
     umask: int
     soft_limits: dict[int, int]
     level: int
+    whole_nodes: WholeNodes
 
     @property
     def needs_own_script(self) -> bool:
@@ -97,10 +99,9 @@ def next_job(queue: Queue, words: Sequence[str], text: str, caller: Caller, alia
         members, at_once = parse_array(request.array) if request.array else ([], None)
     except ValueError as error:
         raise Refusal(str(error)) from None
-    new_queue = queue_job(request, members, caller.directory, text)
-    is_unchecked = caller.level < Since.KNOWN_NODE_SIZES
-    has_callers_nodes = own and own.node_size == "told" and request.part.nodes and len(request.components) == 1
-    if new_queue.node_size == "open" and (has_callers_nodes or is_unchecked):
+    whole = _whole_nodes_after(caller)
+    new_queue = queue_job(request, members, caller.directory, text, whole)
+    if new_queue.node_size == "whole" and own and own.node_size == "told":
         new_queue.node_size = "told"
     new_queue.alias, new_queue.array_id, new_queue.script = alias, alias * bool(members), os.fsencode(text)
     new_queue.command = os.path.join(caller.directory, name)
@@ -125,9 +126,7 @@ def next_job(queue: Queue, words: Sequence[str], text: str, caller: Caller, alia
     new_queue.exported, new_queue.unset = sorted(passed.keys() & env.keys()), sorted(passed.keys() - env.keys())
     argv = [*command_for(interpreter, f"{RUN_PATH}/{SCRIPT_FILE}", new_queue.modules_home), *arguments]
     script = Program(ranks=1, argv=argv, executable=argv[0], source="site")
-    programs = programs_for(request, script, text, _cores_of_a_node(caller.spec))
-    if not is_unchecked:
-        refuse_unknown_ranks(name, text, new_queue.node_size, programs[0])
+    programs = programs_for(request, script, text, whole)
     spec = replace(
         caller.spec,
         programs=programs,
@@ -168,9 +167,13 @@ def _means_caller(word: str, caller: Caller) -> bool:
     return meaning == "member"
 
 
-def _cores_of_a_node(caller: JobSpec) -> int:
-    """Whole nodes are as large as the caller's."""
-    return max(caller.programs[0].slots_by_node, default=0) * caller.size_at(0).cores
+def _whole_nodes_after(caller: Caller) -> WholeNodes:
+    """They are as large as the user has made the caller's, and never smaller than those that the caller asked for."""
+    own, spec = caller.spec.queue, caller.spec
+    cores = max(spec.programs[0].slots_by_node, default=0) * spec.size_at(0).cores
+    if own and own.node_size == "told":
+        return caller.whole_nodes._replace(cores=cores or spec.ranks * spec.size_at(0).cores)
+    return caller.whole_nodes._replace(cores=max(cores, caller.whole_nodes.cores))
 
 
 def _variables(request: Request, caller: Caller) -> tuple[dict[str, str], dict[str, str | None]]:

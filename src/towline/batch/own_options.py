@@ -117,7 +117,7 @@ def override(request: Request, options: Options) -> None:
     if options.ranks and len(request.components) > 1:
         raise Refusal("the script asks for several kinds of nodes, so -n cannot give its size. Leave -n out")
     for part in request.components:
-        if options.ranks and node_size_of(part) == "open":
+        if options.ranks and node_size_of(part) == "whole":
             part.hardware.told = "node"
         elif options.ranks or options.cores_per_rank:
             part.hardware.told = "slots"

@@ -8,13 +8,15 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from towline.batch.request import Component, Request
-from towline.batch.script_steps import Width, refuse_ranks_by_hardware, widest_step
+from towline.batch.script_steps import Width, widest_step
+from towline.batch.whole_nodes import WholeNodes
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import Program
 from towline.protocol.queue_job import NodeSize, QueueJob
 from towline.protocol.sizes import MAX_RANKS
 
 _SETS_THREADS = re.compile(r"(?m)^[^#\n]*?\b(OMP_NUM_THREADS=|setenv +OMP_NUM_THREADS\b)")
+_ANY_NODES = WholeNodes(1, 1, are_shares=True)
 
 
 def _nodes(part: Component) -> int:
@@ -40,13 +42,13 @@ def node_size_of(part: Component) -> NodeSize:
     if (own.cores_per_socket and _implied_tasks(part)) or (own.least_cores and not own.is_whole):
         return "cores open"
     if own.is_whole or (_nodes(part) and (own.told or (part.cores_per_task or 1) == 1)):
-        return "open"
+        return "whole"
     return "cores open" if _nodes(part) else "asked"
 
 
 def node_size(request: Request) -> NodeSize:
     """That of the component of which the least is known."""
-    return max(map(node_size_of, request.components), key=("asked", "told", "cores open", "open").index)
+    return max(map(node_size_of, request.components), key=("asked", "told", "cores open", "whole").index)
 
 
 def slots_by_node(part: Component, cores: int = 0) -> list[int]:
@@ -64,38 +66,48 @@ def slots_by_node(part: Component, cores: int = 0) -> list[int]:
     return [tasks // nodes + (node < tasks % nodes) for node in range(nodes)]
 
 
-def _widest(request: Request, text: str, whole_node: int = 0) -> Width:
+def _widest(request: Request, text: str) -> Width:
     if len(request.components) > 1 or node_size(request) == "asked":
         return Width()
     [part] = request.components
     asked, has_tasks = slots_by_node(part), part.tasks or part.tasks_per_node or _implied_tasks(part)
-    widest = widest_step(text, len(asked), sum(asked) if has_tasks else 0, names_nodes=bool(_nodes(part)))
-    return Width(max(widest.of_any, whole_node * bool(part.nodes)), widest.of_srun)
+    return widest_step(text, len(asked), sum(asked) if has_tasks else 0, names_nodes=bool(_nodes(part)))
 
 
-def _cores_of_a_slot(request: Request, part: Component, widest: Width) -> int:
+def _whole_cores(request: Request, part: Component, whole: WholeNodes) -> int:
+    """Those of each of the component's nodes, if it counts on all that a node has. Or else 0."""
+    # A heterogeneous job has no record of the cores that its tasks asked for, so more would give them more threads.
+    is_shared_by_tasks = part.hardware.is_whole and not part.hardware.told and len(request.components) == 1
+    if node_size_of(part) != "whole" and not is_shared_by_tasks:
+        return 0
+    return whole.cores_of_each(sum(len(slots_by_node(each)) for each in request.components))
+
+
+def _slots(request: Request, part: Component, text: str, whole: WholeNodes) -> tuple[list[int], int]:
+    """Their number on each node, and the cores of one."""
+    widest, node_cores, asked = _widest(request, text), _whole_cores(request, part, whole), part.cores_per_task or 1
+    is_filled = node_size_of(part) == "whole"  # with slots. Or else its tasks share its cores
+    layout = slots_by_node(part, max(widest.of_any, (node_cores - node_cores % asked) * is_filled))
     is_settled = part.hardware.told or "SLURM_OVERCOMMIT" in request.variables
-    slots = slots_by_node(part, widest.of_any)[0]
-    return max(part.cores_per_task or 1, 0 if is_settled else -(-widest.of_srun // slots))
+    for_steps = 0 if is_settled else -(-widest.of_srun // layout[0])
+    return layout, max(asked, for_steps, 0 if is_filled else node_cores // layout[0])
 
 
-def _asked_cores(request: Request, text: str) -> tuple[int, int]:
+def _asked_cores(request: Request, text: str, whole: WholeNodes) -> tuple[int, int]:
     """Those of a task and of a node, as in `QueueJob`."""
     if request.queue != "slurm" or len(request.components) > 1 or node_size(request) != "cores open":
         return 0, 0
     [part] = request.components
     cores = part.cores_per_task or 1
-    has_more = _cores_of_a_slot(request, part, _widest(request, text)) > cores
+    has_more = _slots(request, part, text, whole)[1] > cores
     return cores * has_more, 0 if part.hardware.is_whole else cores * slots_by_node(part)[0]
 
 
-def programs_for(request: Request, script: Program, text: str, whole_node: int = 0) -> list[Program]:
-    """One for each component. A node whose size is open gets cores for the widest step, or those of a `whole_node`."""
-    widest = _widest(request, text, whole_node)
-    layouts = [slots_by_node(part, widest.of_any) for part in request.components]
-    programs = []
-    for part, layout in zip(request.components, layouts, strict=True):
-        cores = _cores_of_a_slot(request, part, widest)
+def programs_for(request: Request, script: Program, text: str, whole: WholeNodes) -> list[Program]:
+    """One for each component. A node whose size is left to the centre is made larger if a step is seen to need that."""
+    sizes = [_slots(request, part, text, whole) for part in request.components]
+    layouts, programs = [layout for layout, _ in sizes], []
+    for part, (layout, cores) in zip(request.components, sizes, strict=True):
         memory_bytes = (part.node_bytes or 0) // layout[0] + (part.core_bytes or 0) * cores
         memory_bytes += (part.total_bytes or 0) // sum(map(sum, layouts))
         if memory_bytes >> 60:
@@ -106,25 +118,16 @@ def programs_for(request: Request, script: Program, text: str, whole_node: int =
     return programs
 
 
-def lacks_centres_cores(size: NodeSize, first: Program) -> bool:
-    """A node of one core is surely not the centre's."""
-    has_one_core = (first.slots_by_node or [first.ranks])[0] == first.cores_per_rank == 1
-    return size == "open" or (size == "cores open" and has_one_core)
-
-
-def refuse_unknown_ranks(name: str, text: str, size: NodeSize, first: Program) -> None:
-    if lacks_centres_cores(size, first):
-        refuse_ranks_by_hardware(name, text, has_tasks=size != "open")
-
-
-def queue_job(request: Request, members: Sequence[int], submitted_in: str, text: str = "") -> QueueJob:
+def queue_job(
+    request: Request, members: Sequence[int], submitted_in: str, text: str = "", whole: WholeNodes = _ANY_NODES
+) -> QueueJob:
     output, error = _slurms_files(request, members) if request.queue == "slurm" else _pbs_files(request, members)
     if request.queue == "pbs":  # its files do not follow the script to another directory
         output, error = (os.path.join(submitted_in.replace("%", "%%"), each) for each in (output, error))
     output, error, stdin = ("" if each in (os.devnull, "none") else each for each in (output, error, request.input))
     variables = _slurms_variables(request, members) if request.queue == "slurm" else {"PBS_QUEUE": "towline"}
     variables["SLURM_SUBMIT_DIR" if request.queue == "slurm" else "PBS_O_WORKDIR"] = submitted_in
-    task_cores, node_cores = _asked_cores(request, text)
+    task_cores, node_cores = _asked_cores(request, text, whole)
     return QueueJob(
         queue=request.queue,
         variables=variables | request.variables,

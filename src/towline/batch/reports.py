@@ -79,7 +79,7 @@ def row_of(spec: JobSpec, job: str, user: str, ran_s: float | None, now_at: floa
         "EndTime": date(began_at + spec.time_s) if spec.time_s else "Unknown",
         "NumNodes": len(nodes),
         "NumCPUs": sum(node.cores for node in nodes),
-        "NumTasks": spec.ranks,
+        "NumTasks": int(queue.implied.get("SLURM_NTASKS", len(nodes))) if queue.node_size == "whole" else spec.ranks,
         "CPUs/Task": nodes[0].cores_per_slot,
         "Command": queue.command or spec.programs[0].argv[0],
         "WorkDir": directory,

@@ -1,13 +1,10 @@
-"""What a batch script's text shows of the sizes of its steps. A launcher checks again when it is called."""
+"""What a batch script's text shows of the sizes of its steps. That can only make a job larger."""
 
 import re
-from collections.abc import Iterator, Mapping, Set
+from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
-from towline.batch.script_branches import unconditional, without_unused_fallbacks
-from towline.protocol.base import Refusal
 from towline.protocol.queue_commands import LAUNCHER
-from towline.protocol.queue_job import OPEN_SIZE_REMEDY
 from towline.shell.shells import without_here_documents
 
 _LAUNCH = re.compile(rf"\b(?P<name>{LAUNCHER.pattern})\b[\"']?(?=(?P<rest>[ \t].{{0,1000}}))")
@@ -22,13 +19,12 @@ _FLAG = re.compile(r"--?([A-Za-z][A-Za-z_-]*)=?(.*)")
 _WITHOUT_VALUE = re.compile(
     r"[lKOuvQE]+|label|exact|exclusive|over\w+|unbuffered|verbose|kill-on-bad-exit|multi-prog|allow-run-as-root"
 )
+_NESTING = re.compile(
+    r"(?m)(?:^|[;&|)]|\b(?:then|do)\b)[ \t]*+"
+    r"(?:(?P<opens>(?:if|case|switch)\b|\{(?=\s))|(?:fi|esac|endif|endsw)\b|\}(?!\S))"
+)
+_AFTER_A_TEST = re.compile(r"(?:&&|\|\|)\s*+[^\n;]*")
 _NUMBER = re.compile(r"\b(\w+) ?= ?[\"']?([0-9]{1,5})\b")
-_ASSIGNMENT = re.compile(r"(?:\b(\w++)=|(?:\bsetenv|\bset|@) +(\w++))(?=([^\n;]{0,500}))")
-_COUNTS_OF_CORES = {"SLURM_CPUS_ON_NODE", "SLURM_JOB_CPUS_PER_NODE"}
-_ASKS_THE_NODE = re.compile(r"(\$\(|`) *(nproc|lscpu)\b|/proc/cpuinfo|_NPROCESSORS_|sched_getaffinity|cpu_count\(")
-_BARE_LAUNCH = re.compile(r"(?m)^(?:time +|exec +)?(mpiexec|mpirun) +[\w./]")
-# A variable may give the count, and a here-document may hold another script.
-_MAY_GIVE_A_COUNT = re.compile(r"PALS_|I_MPI_|HYDRA_|_MCA_|<<")
 
 
 class SeenStep(NamedTuple):
@@ -46,6 +42,16 @@ class Width(NamedTuple):
 
 def code_of(script: str) -> str:
     return re.sub(r"(?m)^[ \t]*#.*", "", script).replace("\\\n", " ")
+
+
+def _unconditional(code: str) -> str:
+    """Without its branches and functions."""
+    kept, depth, start = [], 0, 0
+    for found in _NESTING.finditer(code):
+        if not depth:
+            kept.append(code[start : found.start()])
+        depth, start = depth + 1 if found["opens"] else max(0, depth - 1), found.end()
+    return _AFTER_A_TEST.sub("", "\n".join([*kept, "" if depth else code[start:]]))
 
 
 def _steps_in(code: str) -> Iterator[SeenStep]:
@@ -74,7 +80,7 @@ def _steps_in(code: str) -> Iterator[SeenStep]:
 def widest_step(script: str, nodes: int, tasks: int, *, names_nodes: bool) -> Width:
     """In a job of so many nodes and tasks. It knows numbers, and variables that are set to numbers."""
     code = code_of(script)
-    sure = unconditional(own := without_here_documents(code))
+    sure = _unconditional(own := without_here_documents(code))
     least = dict(sorted(_NUMBER.findall(own), key=lambda each: -int(each[1])))
     surely_set = {name: least.get(name, value) for name, value in _NUMBER.findall(sure)}
     # A step that may not run is believed about the cores of a rank, but not that it has more ranks than the job.
@@ -102,33 +108,3 @@ def _widest_in(code: str, values: Mapping[str, str], nodes: int, tasks: int, mos
         is_strict = launcher == "srun" and not parts[0].keys() & {"overcommit", "doubtful"}
         widest = Width(max(widest.of_any, width), max(widest.of_srun, width * is_strict))
     return widest
-
-
-def assignments_in(code: str) -> Iterator[tuple[str, str]]:
-    for variable, in_csh, rest in _ASSIGNMENT.findall(code):
-        yield variable or in_csh, rest if in_csh else "".join(WORD.findall(rest)[:1])
-
-
-def variables_with_cores(*, has_tasks: bool) -> set[str]:
-    """Those of the queue that count a node's."""
-    return _COUNTS_OF_CORES | (set() if has_tasks else {"SLURM_TASKS_PER_NODE"})
-
-
-def counts_cores(text: str, variables: Set[str]) -> bool:
-    """Whether it asks the node for its cores, or names one of the variables that hold them."""
-    return bool(_ASKS_THE_NODE.search(text)) or not variables.isdisjoint(re.findall(r"\w+", text))
-
-
-def refuse_ranks_by_hardware(name: str, script: str, *, has_tasks: bool) -> None:
-    """For a job whose nodes would have the centre's cores, and here have too few."""
-    code = without_unused_fallbacks(code_of(script), has_tasks=has_tasks)
-    counts = variables_with_cores(has_tasks=has_tasks)
-    if not has_tasks and (bare := _BARE_LAUNCH.search(code)) and not _MAY_GIVE_A_COUNT.search(code, 0, bare.start()):
-        raise Refusal(f"{name} runs {bare[1]} with no number of ranks. {OPEN_SIZE_REMEDY}")
-    for variable, value in assignments_in(code):
-        if counts_cores(value, counts):
-            counts.add(variable)
-    for launcher, parts in _steps_in(code):
-        for word in (part.get("ranks") or part.get("per node", "") for part in parts):
-            if counts_cores(word, counts):
-                raise Refusal(f"{name} gives {launcher} {word} ranks, by a node's cores. {OPEN_SIZE_REMEDY}")

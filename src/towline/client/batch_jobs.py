@@ -3,7 +3,7 @@
 import os
 import re
 from collections.abc import Collection, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import msgspec
@@ -17,9 +17,10 @@ from towline.batch.directives import (
     refuse_other_queues,
 )
 from towline.batch.own_options import OPTION_FOR, likeness_of, override, own_lines, settled_by
-from towline.batch.plan import node_size, programs_for, queue_job, refuse_unknown_ranks
+from towline.batch.plan import programs_for, queue_job
 from towline.batch.request import Request, take_options
 from towline.batch.variables import names_in_folders
+from towline.batch.whole_nodes import WholeNodes, whole_nodes_of
 from towline.client.job import Job
 from towline.client.own_options import Settings, given_elsewhere, options_by_line, options_of, settings_in
 from towline.client.placeholders import Values
@@ -49,6 +50,7 @@ class BatchScript:
     lines: dict[str, Settings]  # by the text of each #TOWLINE line
     given: Settings  # as in `FirstScript`
     members: Sequence[int] = ()
+    whole_nodes: WholeNodes = field(default_factory=lambda: whole_nodes_of(None))
 
     def as_first(self, job: Job, values: Values, stdin: str | None) -> FirstScript | None:
         """None if it has no options to pass on."""
@@ -81,16 +83,12 @@ class BatchScript:
         return text
 
     def sized(self, script: Program) -> list[Program]:
-        if not self.request:
-            return [script]
-        programs = programs_for(self.request, script, self.text)
-        refuse_unknown_ranks(self.name, self.text, node_size(self.request), programs[0])
-        return programs
+        return programs_for(self.request, script, self.text, self.whole_nodes) if self.request else [script]
 
     def queue_job(self, directory: Path, writable: Collection[str], modules_home: str) -> QueueJob | None:
         if not self.request:
             return None
-        queue = queue_job(self.request, self.members, str(directory), self.text)
+        queue = queue_job(self.request, self.members, str(directory), self.text, self.whole_nodes)
         queue.modules_home, writable = modules_home, list(map(os.path.realpath, writable))
         queue.names_in_folders = names_in_folders(self.request, self.members)
         queue.command = os.path.normpath(directory / self.name)
@@ -171,9 +169,9 @@ def read_batch_script(job: Job) -> tuple[Job, BatchScript | None]:
     request.in_turn &= not (job.array or job.templates or "{" in str(job.input))  # such members are copies
     job.array = job.array or request.array or None
     request.array = job.array or ""
-    for field in ("output", "error") if queue == "pbs" else ():  # qsub takes a directory too
-        if (file := getattr(request, field)) and os.path.isdir(os.path.join(job.input, file)):
-            setattr(request, field, os.path.join(file, ""))
+    for stream in ("output", "error") if queue == "pbs" else ():  # qsub takes a directory too
+        if (file := getattr(request, stream)) and os.path.isdir(os.path.join(job.input, file)):
+            setattr(request, stream, os.path.join(file, ""))
     return job, BatchScript(name, text, request, likeness, lines, given)
 
 

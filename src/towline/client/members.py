@@ -13,6 +13,7 @@ import msgspec
 
 from towline.batch.arrays import parse_array
 from towline.batch.units import parse_duration, parse_size
+from towline.batch.whole_nodes import whole_nodes_of
 from towline.client.batch_jobs import BatchScript, SbatchJob, read_batch_script
 from towline.client.datasets import dataset_uses
 from towline.client.deliveries import delivery_for
@@ -80,7 +81,7 @@ def expand(job: Job, deployment: Deployment | None = None, withheld_stdin: str =
     machine.shell.given = job.env.keys()
     copies = ScriptCopies()
     if script:
-        script.members = numbers
+        script.members, script.whole_nodes = numbers, whole_nodes_of(deployment, job.sites)
     for number, parameters in rows.items():
         try:
             planned.append(_member(job, number, parameters, machine, scope, templates, is_judged_here, script, copies))

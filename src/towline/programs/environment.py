@@ -16,11 +16,9 @@ from pathlib import Path
 
 import msgspec
 
-from towline.batch.counted_steps import counted_steps
 from towline.batch.script_uses import id_lines_of
 from towline.batch.variables import WITHOUT_VALUE
 from towline.host.elf import ELF_MAGIC, is_elf
-from towline.programs.launches import launches_in
 from towline.programs.profile.login import of_a_new_login
 from towline.programs.profile.profile_trials import learn_profile, login_shells_in
 from towline.programs.queue_names import QueueNames
@@ -41,7 +39,6 @@ from towline.protocol.queue_variables import (
 )
 from towline.protocol.settings import (
     SETTINGS_VERSION,
-    CountedStep,
     ProcessSettings,
     Submitter,
     decode_settings,
@@ -222,7 +219,6 @@ class Shell:
         self.withheld_stdin = ""
         self.submits = False  # the job is seen to name `sbatch` or `qsub`
         self.code: set[Path] = set()  # the binaries and scripts that it is seen to run
-        self.recipes: dict[Path, str] = {}  # the Makefiles that it may use, as shell code
         self.given: Collection[str] = ()  # the names of `--env`
         self._kept = self._of_the_queue = self._of_two_arrays = frozenset[str]()
         self._queue_names = QueueNames(frozenset())
@@ -294,15 +290,6 @@ class Shell:
         return profiles
 
     @functools.cached_property
-    def _counted_steps(self) -> dict[str, list[CountedStep]]:
-        scripts = {str(path): read_script(path) for path in sorted(self.code) if self.is_batch and not is_elf(path)}
-        recipes = {str(path): code for path, code in self.recipes.items() if self.is_batch}
-        binaries = {str(path): launches_in(path) for path in sorted(self.code) if self.is_batch and is_elf(path)}
-        search = functools.partial(counted_steps, scripts, [*self.env, *self.given], recipes, binaries)
-        found = {size: search(has_tasks=size != "open") for size in ("open", "cores open")}
-        return {size: steps for size, steps in found.items() if steps}
-
-    @functools.cached_property
     def _id_lines(self) -> dict[str, str]:
         paths = (path for path in sorted(self.code) if self.submits and not is_elf(path))
         return id_lines_of({str(path): read_script(path) for path in paths})
@@ -329,7 +316,6 @@ class Shell:
             broadcasts=self.broadcasts,
             withheld_stdin=self.withheld_stdin,
             watches_python=True,
-            counted_steps=self._counted_steps,
             id_lines=self._id_lines,
             command_dirs=list(map(os.fsencode, command_dirs)),
         )

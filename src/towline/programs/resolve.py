@@ -7,14 +7,13 @@ import re
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 
-from towline.batch.makefiles import as_shell
 from towline.host.elf import Loaded, is_elf
 from towline.programs.batch_script import ScriptStart, command_of, find_script, has_directives
 from towline.programs.bundle import Bundle
 from towline.programs.commands import Commands
 from towline.programs.elf import Binary, follow_needs, is_static, linkage
 from towline.programs.machine import Machine
-from towline.programs.makefiles import read_makefiles, scripts_named_in
+from towline.programs.makefiles import as_shell, read_makefiles, scripts_named_in
 from towline.programs.modules import ModuleCalls, sets_up_modules
 from towline.programs.mpi import Evidence, has_mpi_inside, spelt_out_in
 from towline.programs.own_modules import own_imports
@@ -183,8 +182,6 @@ class Resolver:
             with contextlib.suppress(Refusal):
                 self._commands.add(str(path))
         self._add_sourced()
-        recipes = self._recipes()
-        self._machine.shell.recipes |= recipes
         may_matter = bundle.scope.elsewhere or not any(binary.uses_mpi for binary in self._programs)
         for path in self._machine.binaries_in(self._directory) if may_matter else ():
             if path in self._started and self._real(path) in self.code:
@@ -209,7 +206,7 @@ class Resolver:
                 bundle.add_file(path)
                 bundle.add_needs(binary.libraries)
             self._commands.add_spare(Path(binary.own.path) for binary in self._programs)
-            self._commands.add_spare_from([*recipes.values(), *self._run_by_awk()])
+            self._commands.add_spare_from([*self._recipes().values(), *self._run_by_awk()])
         if bundle.add_fonts():
             self._commands.add("fc-list")  # matplotlib runs it to find the fonts
         mpi, preloads = bundle.add_mpi(), bundle.add_preloads()
@@ -223,8 +220,7 @@ class Resolver:
             return {}
         callers = self._all_code()
         makefiles = read_makefiles(self._machine.makefiles_in(self._directory), self._directory, callers)
-        others = {path: [text for other, text in makefiles.items() if other != path] for path in makefiles}
-        recipes = {path: as_shell(text, callers, others[path]) for path, text in makefiles.items()}
+        recipes = {path: as_shell(text) for path, text in makefiles.items()}
         return recipes | {path: text for path, text in scripts_named_in(recipes).items() if path not in self.code}
 
     def _run_by_awk(self) -> Iterator[str]:

@@ -150,6 +150,7 @@ class Deployment(Config):
     datasets: dict[str, dict[str, str]] = {}  # by name: its directory at each site that holds it
     timing: Timing = msgspec.field(default_factory=Timing)
     shares: dict[str, Annotated[float, msgspec.Meta(ge=1e-6, le=1e6)]] = {}  # users' weights in fair share, if not 1
+    whole_node_cores: Count | None = None  # for scripts that ask for whole nodes. Default: the least `slots_per_node`
     users_trust_each_other: bool = False  # jobs of several users may run without a fence between them
 
     def __post_init__(self) -> None:

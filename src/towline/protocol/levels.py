@@ -83,7 +83,6 @@ class Since:
     PUT_LOGS_ARE_OLD = 6  # a log that was put, and then read, casts the same doubt on the success text as an input
     TRACES_OF_MADE_SCRIPTS = 6  # the trace of a script that the job wrote shows no success
     MEMORY_OF_A_NODE = 6  # steps that run at once share the memory of the node that the script asked for
-    KNOWN_NODE_SIZES = 6  # a call of sbatch is refused if the script's ranks would follow from a centre's cores
     ID_SHARES = 6  # a process takes its ids from its node's share, if the node has no generation of its own
     JUDGED_MODES_AND_NAMES = 6  # a mode, time or old name outside is judged, as is the name of an abstract socket
     SERIAL_LEGS = 6  # a process says which program it runs, and the last leg of one must give the success text

@@ -8,9 +8,10 @@ from towline.protocol.base import JobId, Record
 Queue = Literal["slurm", "pbs"]
 Ending = Literal["ok", "notok", "any"]  # as in the queues' afterok, afternotok and afterany
 SharedId = Literal["member", "array", "unclear"]
-# What is known of a node. "asked": the directives give its size. "open": they leave that to the centre, as `--nodes`
-# alone does. "told": they leave it so, and the user has given it. "cores open": they give its tasks, but not its cores.
-NodeSize = Literal["asked", "open", "told", "cores open"]
+# Where a node's size comes from. "asked": the directives give it. "whole": they leave it to the centre, as `--nodes`
+# alone does, and it is the deployment's. "told": they leave it so, and the user has given it. "cores open": they give
+# its tasks, but not its cores. "open": an earlier release has stored the job with no real size.
+NodeSize = Literal["asked", "whole", "told", "cores open", "open"]
 OPEN_SIZE_REMEDY = (
     "The directives leave the size of a node to the centre, so give the job's slots with -n and their cores with"
     " --cores-per-rank, or add --ntasks-per-node and --cpus-per-task to the directives"

@@ -38,6 +38,12 @@ def nodes_of(spec: JobSpec) -> list[QueueNode]:
     return nodes
 
 
+def scripts_node(spec: JobSpec) -> QueueNode | None:
+    """The node whose cores a batch script has, if it asked for nodes. Any other has the cores of its first slot."""
+    has_nodes = spec.queue and (spec.programs[0].slots_by_node or spec.queue.node_size != "asked")
+    return nodes_of(spec)[0] if has_nodes else None
+
+
 def host_list(nodes: Iterable[QueueNode]) -> str:
     """In Slurm's short form, such as rank-[0-2,8]."""
     spans = spans_of(node.slots.start for node in nodes)

@@ -30,19 +30,6 @@ def decode_settings(data: bytes) -> ProcessSettings:
     return decode_versioned("the record of the job's settings", data, ProcessSettings, SETTINGS_VERSION)
 
 
-class CountedStep(Record):
-    """A launcher's line that takes its ranks from a node's cores. See batch/counted_steps.py."""
-
-    script: str
-    words: list[str]  # that any call from that line has
-    is_srun: bool | None = None  # None: any launcher may be meant
-    is_multiplied: bool = False  # or else it has at most one node's cores
-    overrides: list[str] = []  # variables that may give the number instead
-    spelt_out: list[int] = []  # the ranks that a call with those words may have for another reason
-    is_recipe: bool = False  # of a Makefile, so only a call from `make` can be that line
-    spelt_out_with: list[tuple[int, list[str]]] = []  # further such ranks, for a call with one of these words too
-
-
 class Submitter(Record):
     """What the processes do not inherit, but may ask for. It is no part of the id by which a repeat is recognised."""
 
@@ -65,7 +52,6 @@ class Submitter(Record):
     login_env: dict[bytes, bytes] | None = None
     tuning: list[str] = []
     profiles: dict[str, Profile] = {}  # by the kind of shell, for the login scripts that they may submit
-    counted_steps: dict[str, list[CountedStep]] = {}  # in its scripts, by the `NodeSize` of the job that runs them
     # If they name `sbatch` or `qsub`, by a script's name: the lines about jobs' ids in it, and in those that it runs.
     id_lines: dict[str, str] = {}
     lacks_mpi: bool = (

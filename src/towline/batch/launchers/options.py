@@ -43,7 +43,7 @@ class Allocation:
     has_asked_for_nodes: bool = False  # if not, a script's idea of them is a guess, and gives way to the job's slots
     step_id: int = 0  # as Slurm counts
     files: Mapping[str, bytes] = field(default_factory=dict)  # by the names that the command line gives them
-    is_size_open: bool = False  # the real nodes would have as many slots as the centre's have cores
+    is_size_open: bool = False  # as in `NodeSize`: only a job of an earlier release
     is_mpi_known: bool = False  # if not, "mpich" may stand for Intel's
     asked_task_cores: int = 0  # these two as in `QueueJob`
     asked_node_cores: int = 0

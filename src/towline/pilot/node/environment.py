@@ -13,7 +13,7 @@ from towline.pilot.software.bundles import read_settings, read_software, read_su
 from towline.protocol.base import JobId
 from towline.protocol.deployment import EMBEDDED, Deployment
 from towline.protocol.jobs import JobSpec, Program
-from towline.protocol.queue_nodes import nodes_of
+from towline.protocol.queue_nodes import nodes_of, scripts_node
 from towline.protocol.queue_variables import (
     JOB_IDS,
     QUEUE_VARIABLE,
@@ -32,6 +32,7 @@ _FOR_SITE_SOFTWARE = ("LANG", "PYTHONPATH")
 # OpenMP's own fallback for OMP_NUM_THREADS, which native/image/account.c extends to libraries that do not know it. It
 # holds for the programs that a batch script runs itself, while the script finds OMP_NUM_THREADS unset, as under Slurm.
 SCRIPTS_THREADS = "OMP_NUM_THREADS_ALL"
+SCRIPTS_CORES = "TOWLINE_NODE_CORES"  # how many a script finds on its node. See native/image/pids.c
 IN_SCRATCH = ("TMPDIR", "NUMBA_CACHE_DIR")  # they name the job's own scratch folder, unless a script has moved them
 
 
@@ -77,6 +78,9 @@ def build_environment(
         env |= spec.env | {SCRIPTS_THREADS: threads}  # never that of the job which submitted this one
     else:
         env |= {"OMP_NUM_THREADS": threads} | spec.env
+    env.pop(SCRIPTS_CORES, None)
+    if node := scripts_node(spec):
+        env[SCRIPTS_CORES] = str(node.cores)
     for name in spec.queue.unset if spec.queue else ():
         env.pop(name, None)
     env.setdefault("PATH", os.defpath)

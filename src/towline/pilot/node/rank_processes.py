@@ -55,6 +55,7 @@ from towline.protocol.base import Digest
 from towline.protocol.gang import Failure
 from towline.protocol.levels import Since
 from towline.protocol.queue_commands import STAND_INS
+from towline.protocol.queue_nodes import scripts_node
 from towline.protocol.settings import Submitter
 from towline.protocol.spawned import is_spawned, root_rank_of
 from towline.protocol.steps import MAIN, Step
@@ -356,8 +357,10 @@ class RankProcesses:
         self._changes.notify()
 
     def _bind(self, rank: int, pid: int) -> None:
-        if (slot := self._slot_of(rank)) is not None and self._steps.of(rank).step.has_own_cores:
-            self._claim.bind(pid, self._cores[slot])
+        if (slot := self._slot_of(rank)) is not None and (step := self._steps.of(rank).step).has_own_cores:
+            node = None if step.request else scripts_node(self._spec)
+            slots = node.slots if node else [slot]
+            self._claim.bind(pid, [core for each in slots for core in self._cores.get(each, ())])
 
     async def park(self) -> None:
         if not self._parked:

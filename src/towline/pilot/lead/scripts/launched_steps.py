@@ -188,7 +188,6 @@ class LaunchedSteps:
 
     def _accept(self, number: int, pending: PendingCall, request: StepRequest) -> None:
         call, inherited = pending.call, pending.call.inherited
-        pending.refuse_counted_cores(self._spec, self._gang.own.desk.submitter, request.ranks)
         streams = {(program.output, program.error) for program in request.programs}
         lead_to_one = all(output == error and (output or inherited.joins_outputs) for output, error in streams)
         inherited.joins_outputs = request.merges_errors or (lead_to_one and b"%(stream)" not in request.label)

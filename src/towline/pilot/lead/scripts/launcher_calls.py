@@ -4,16 +4,12 @@ job's processes see those by their names."""
 import os
 import shlex
 
-from towline.batch.counted_steps import counted_among
 from towline.batch.launchers.launcher_flags import Allocation, CannotHonour, NeedsFile, read_request
 from towline.batch.launchers.options import MOST_FILE_BYTES
-from towline.batch.plan import lacks_centres_cores
 from towline.pilot.node.scripts.stand_ins import Action, Call, CannotLaunch, Instruction
 from towline.protocol.base import Record
 from towline.protocol.jobs import JobSpec, Mpi
-from towline.protocol.queue_job import OPEN_SIZE_REMEDY
 from towline.protocol.queue_nodes import nodes_of
-from towline.protocol.settings import Submitter
 from towline.protocol.steps import StepRequest
 
 
@@ -22,17 +18,6 @@ class PendingCall(Record):
     step_id: int  # as Slurm counts
     files: dict[bytes, bytes] = {}
     reading: bytes | None = None  # the file that the launcher has been told to open
-
-    def refuse_counted_cores(self, spec: JobSpec, submitter: Submitter, ranks: int) -> None:
-        """Raises CannotLaunch if the script has taken that number from cores that only stand in for the centre's."""
-        steps = submitter.counted_steps.get(spec.queue.node_size) if spec.queue else None
-        if steps and spec.queue and lacks_centres_cores(spec.queue.node_size, spec.programs[0]):
-            argv = list(map(os.fsdecode, self.call.argv))
-            cores = [node.cores for node in nodes_of(spec)]
-            steps = [step for step in steps if not step.is_recipe or b"MAKELEVEL" in self.call.env]
-            if step := counted_among(steps, argv, ranks, cores, spec.programs[0].argv, spec.env.items()):
-                text = f"{step.script} ran `{shlex.join(argv)}`, with ranks by a node's cores"
-                raise CannotLaunch(f"{text}. {OPEN_SIZE_REMEDY}")
 
     def go_on(self, spec: JobSpec, data: bytes | None) -> StepRequest | Instruction:
         """`data` is the next of the file that is being read, and empty at its end. Raises CannotLaunch."""

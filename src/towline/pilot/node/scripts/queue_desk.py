@@ -22,6 +22,7 @@ from towline.batch.reports import REPORTS, read_options, row_of, steps_row
 from towline.batch.request import CannotTake
 from towline.batch.slurm import signal_number
 from towline.batch.variables import known_id, user_of
+from towline.batch.whole_nodes import whole_nodes_of
 from towline.host.native import NATIVE_DIR
 from towline.host.tasks import Tasks
 from towline.pilot.contracts import NodeContext
@@ -121,6 +122,7 @@ class QueueDesk:
                     int(procfs.table(pid, "status")[b"Umask"], 8),
                     read_limits(pid)[0],
                     self._context.launch.level,
+                    whole_nodes_of(self._context.home.deployment, self._spec.sites),
                 )
                 command = self._answer(argv[0], argv[1:], described, is_rank=first is None)
                 if len(answer := os.fsencode("\0".join([*command, ""]))) > _ANSWER_BYTES:

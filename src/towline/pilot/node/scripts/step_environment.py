@@ -7,7 +7,7 @@ from pathlib import Path
 from towline.batch.variables import scripts_threads
 from towline.pilot.contracts import RankSetup
 from towline.pilot.fabric.other_mpis import CLASHING_VARIABLES, adapted, open_mpis_ranks
-from towline.pilot.node.environment import SCRIPTS_THREADS
+from towline.pilot.node.environment import SCRIPTS_CORES, SCRIPTS_THREADS
 from towline.pilot.node.scripts.step_places import StepPlaces
 from towline.pilot.software.bundles import read_submitter
 from towline.pilot.software.starting import COMMAND_VARIABLE, PROGRAM_VARIABLE
@@ -15,7 +15,7 @@ from towline.protocol.jobs import JobSpec
 from towline.protocol.software import RUN_PATH
 from towline.protocol.steps import Step
 
-_OF_THE_LAUNCHER = (PROGRAM_VARIABLE, COMMAND_VARIABLE, "TOWLINE_PINNED", SCRIPTS_THREADS)
+_OF_THE_LAUNCHER = (PROGRAM_VARIABLE, COMMAND_VARIABLE, "TOWLINE_PINNED", SCRIPTS_THREADS, SCRIPTS_CORES)
 _THE_SCRIPTS_CHOICE = ("PWD", "TMPDIR", "NUMBA_CACHE_DIR")
 
 

@@ -1,0 +1,10 @@
+# Tests that changed when guesses gave way to rules
+
+| Test | Change | Why |
+|---|---|---|
+| `batch/test_counted_steps.py` | Deleted | The search that it tested is gone. `test_every_way_to_count_a_whole_nodes_cores_gives_its_size` checks the number of ranks instead of a refusal. |
+| `batch/test_reading.py` | The rows that expected a refusal for a count of cores, or none for a fallback to it, gave way to `test_a_whole_node_has_the_deployments_size`. | Such scripts now run with a real size. |
+| `batch/test_options_against_slurm.py` | A step that fills a whole node is compared with Slurm's ranks. | It was refused, and so left out. |
+| `end_to_end/test_script_sizes.py` | Four tests expect the node's ranks where they expected a failure, or give `--cores-per-rank` to get a step that does not fit. | The same. |
+| `end_to_end/test_directives.py` | The step that does not fit has 2,000 ranks, not 2. | Two now fit a whole node. |
+| `end_to_end/test_chains.py` | A leg of `test_a_call_submits_once_however_often_it_is_repeated` says `-N 2 -n 2`. | `-N 2` alone no longer means two slots, and the test names its nodes. |
