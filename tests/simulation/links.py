@@ -193,6 +193,7 @@ class Network(network.Network):
         role: Role | None = None,
         timeout_s: float = network.DIAL_LIMIT_S,
         bulk: object = None,
+        is_shared: bool = False,
     ) -> Link:
         host, near = self._host, endpoint.site == self.identity.site
         give_up_s = host.now_s + timeout_s
@@ -207,11 +208,11 @@ class Network(network.Network):
             raise (ConnectionRefusedError if near else ConnectionError)(f"nothing listens at {endpoint.address}")
         own, far = Socket(host), Socket(port.host)
         own.peer, far.peer = far, own
-        port.host.spawn(lambda: port.accept(self._link(far, self.identity)))
-        return self._link(own, port.identity)
+        port.host.spawn(lambda: port.accept(self._link(far, self.identity, is_shared)))
+        return self._link(own, port.identity, is_shared)
 
-    def _link(self, sock: Socket, peer: Identity) -> Link:
-        return Link(cast(socket.socket, sock), peer, _KEY, _KEY, self.silence_s)
+    def _link(self, sock: Socket, peer: Identity, is_shared: bool) -> Link:
+        return Link(cast(socket.socket, sock), peer, _KEY, _KEY, self.silence_s, is_shared)
 
 
 def resolve(future: asyncio.Future[Any], result: object = None) -> None:

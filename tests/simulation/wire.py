@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar, cast
 
 import msgspec
@@ -12,28 +12,41 @@ from tests.simulation.links import Socket
 from towline.net.link import Link
 from towline.protocol.store import Roster
 from towline.store.api import Data, ErrorCode, StoreError, digest_of
-from towline.store.wire import WIRE_VERSION, Chunks, Header, Take
+from towline.store.wire import WIRE_VERSION, Chunks, DiskState, Header, Take
 
 T = TypeVar("T")
 
 
 class Wire:
-    def __init__(self, link: Link, max_header_bytes: int = 0) -> None:
+    def __init__(self, link: Link, max_header_bytes: int = 0, disk_state: DiskState = lambda: (0.0, 0.0)) -> None:
         self.peer, self.silence_s = link.peer, link.silence_s
         self._sock = cast(Socket, link.sock)
         self._chunks: Sequence[bytes] = ()
         self.roster: Roster | None = None
-        self.hung_s = 0.0
+        self._disk_state = disk_state
+        self._sent_ahead = 0
+        self.is_closed = False
         self.silent_since_s = math.inf  # it sends nothing while it works, so its silence tells nothing
 
     def keep_senders_back(self) -> None:
         pass
 
     def close(self) -> None:
+        self.is_closed = True
         self._sock.close()
 
-    async def call(self, request: object, chunks: Sequence[Data], take: Take) -> Header:
-        self._send(request, chunks)
+    leave = close
+
+    def send_ahead(self, request: object, ticket: str | None = None) -> bool:
+        self._sent_ahead += 1
+        self._send(request, (), ticket=ticket)
+        return True
+
+    async def call(self, request: object, chunks: Sequence[Data], take: Take, ticket: str | None = None) -> Header:
+        if self._sent_ahead:
+            self._sent_ahead -= 1
+        else:
+            self._send(request, chunks, ticket=ticket)
         while True:
             if (header := await self.next_request(0.0)).sizes:
                 take(await self.read_chunks(header))
@@ -60,15 +73,27 @@ class Wire:
     async def refuse(self, error: StoreError) -> None:
         self._send(str(error), (), error.code)
 
-    async def while_working(self, work: asyncio.Future[T]) -> T:
+    async def while_working(self, work: Awaitable[T]) -> T:
+        work = asyncio.ensure_future(work)
         self._sock.on_close = work.cancel
         with contextlib.suppress(asyncio.CancelledError):
             return await work
         raise ConnectionError(f"{self.peer} hung up")
 
     def _send(
-        self, body: object, chunks: Sequence[Data], error: ErrorCode | None = None, *, is_part: bool = False
+        self,
+        body: object,
+        chunks: Sequence[Data],
+        error: ErrorCode | None = None,
+        *,
+        is_part: bool = False,
+        ticket: str | None = None,
     ) -> None:
         header = Header(WIRE_VERSION, msgspec.Raw(msgspec.msgpack.encode(body)), [len(each) for each in chunks], error)
-        header.is_part, header.roster, header.hung_s = is_part, self.roster, self.hung_s
+        header.is_part, header.roster, header.hung_s, header.ticket = (
+            is_part,
+            self.roster,
+            self._disk_state()[1],
+            ticket,
+        )
         self._sock.send((header, [bytes(chunk) for chunk in chunks]))

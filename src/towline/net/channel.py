@@ -16,12 +16,12 @@ import itertools
 import logging
 import math
 from collections.abc import Awaitable, Callable
-from typing import Any, Literal, TypeVar, cast, overload
+from typing import Any, Literal, TypeVar, overload
 
 import msgspec
 
 from towline.host.tasks import watched
-from towline.net.frames import LENGTH_BYTES, SealedFrames
+from towline.net.frame_protocol import UNDECODABLE, FrameProtocol
 from towline.net.link import TAG_BYTES, Link
 from towline.protocol.base import Message, Refusal
 
@@ -32,12 +32,9 @@ _MAX_PLAIN_BYTES = MAX_FRAME_BYTES - TAG_BYTES
 _MAX_UNSENT_BYTES = 256 << 20  # a peer that lets this much pile up is cut off
 _MAX_HANDLED_BYTES = 128 << 20  # reading pauses while unfinished handlers hold this much
 _HANDLER_WEIGHT_BYTES = 8 << 10
-_DRAIN_ABOVE_BYTES = 4 << 20
-_FIRST_BUFFER_BYTES = 16 << 10
 _TICKS_OF_SILENCE = 4
 _PROMPT = 1
 _PING_EVERY_S, _PROMPT_S = 1.0, 0.25
-_UNDECODABLE = (msgspec.DecodeError, UnicodeError, RecursionError)
 
 Kind = Literal["note", "call", "reply", "refusal", "ping", "pong"]
 Handler = Callable[["Channel", Any], object]
@@ -58,7 +55,7 @@ def decoder_of(shape: Any) -> msgspec.msgpack.Decoder[Any]:
 _encode = msgspec.msgpack.Encoder().encode
 
 
-class Channel(asyncio.BufferedProtocol):
+class Channel(FrameProtocol):
     """Usable as soon as it is made. `accepts` is the union of Message types that `handler(channel, message)` takes.
 
     What the handler returns answers a call, and a Refusal that it raises is raised again in the caller. Fields of
@@ -68,15 +65,10 @@ class Channel(asyncio.BufferedProtocol):
     def __init__(
         self, link: Link, accepts: Any = None, handler: Handler | None = None, *, silence_s: float | None = None
     ) -> None:
-        self.link, self.peer = link, link.peer
-        self._loop = asyncio.get_running_loop()
+        super().__init__(link, _MAX_PLAIN_BYTES)  # if the socket cannot be attached, `_tick` closes the channel
         self.closed: asyncio.Future[str] = self._loop.create_future()  # its result says why
         self._accepts, self._handler = accepts, handler
-        self._frames = SealedFrames(link.send_key, link.receive_key)
-        self._transport: asyncio.Transport | None = None
-        self._early: list[memoryview] = []
         self._writable = asyncio.Event()
-        self._buffer, self._filled = bytearray(_FIRST_BUFFER_BYTES), 0
         self._numbers = itertools.count(1)
         self._calls: dict[int, asyncio.Future[Envelope]] = {}
         self._handling: set[asyncio.Task[None]] = set()
@@ -84,7 +76,6 @@ class Channel(asyncio.BufferedProtocol):
         self._tick_s = (silence_s or link.silence_s) / _TICKS_OF_SILENCE
         self._silent_ticks, self._spoke = 0, False
         self._timer = self._loop.call_later(self._tick_s, self._tick)
-        self._attaching = self._loop.create_task(self._attach())  # if it fails, `_tick` closes the channel
         self._has_heard = self._peer_is_prompt = False
         self._pong_due_s = math.inf
         again = link.dial_again
@@ -117,7 +108,7 @@ class Channel(asyncio.BufferedProtocol):
             if envelope.kind == "refusal":
                 raise Refusal(*decoder_of(tuple[str, str]).decode(envelope.body))
             return decoder_of(reply).decode(envelope.body)
-        except _UNDECODABLE as error:
+        except UNDECODABLE as error:
             raise ConnectionError(f"{self.peer} sent a malformed reply: {error}") from None
 
     async def drain(self) -> None:
@@ -146,24 +137,11 @@ class Channel(asyncio.BufferedProtocol):
             for answer in self._calls.values():
                 if not answer.done():
                     answer.set_exception(self._lost())
-            self._hang_up()
+            self._hang_up(self._tick_s)
 
     def _lost(self) -> ConnectionError:
         reason = "closed here" if self.closed.cancelled() else self.closed.result()
         return ConnectionError(f"the connection to {self.peer} ended: {reason}")
-
-    def _hang_up(self) -> None:
-        if self._transport:
-            if self._transport.get_write_buffer_size():
-                self._loop.call_later(self._tick_s, self._transport.abort)
-            self._transport.close()
-
-    async def _attach(self) -> None:
-        try:
-            await self._loop.connect_accepted_socket(lambda: self, self.link.sock)
-        except OSError as error:
-            self.link.close()
-            self.close(str(error))
 
     def _tick(self) -> None:
         """Counts ticks rather than time, so that a pause of this process is not blamed on the peer."""
@@ -201,14 +179,11 @@ class Channel(asyncio.BufferedProtocol):
         plain = _encode((kind, number, body))
         if len(plain) > _MAX_PLAIN_BYTES:
             raise Refusal(f"a message of {len(plain)} bytes is over the limit of {_MAX_PLAIN_BYTES}", "too_large")
-        frame = self._frames.seal(plain)
         self._spoke = True
-        if self._transport is None:
-            self._early.append(frame)
-        elif self._transport.get_write_buffer_size() > _MAX_UNSENT_BYTES:
+        if self._unwritten_bytes() > _MAX_UNSENT_BYTES:
             self.close("it does not read what it is sent")
-        elif not self._transport.is_closing():
-            self._transport.write(frame)
+        else:
+            self._send_frame(plain)
 
     def _pong(self, number: int) -> None:
         self._write("pong", number, None)
@@ -272,19 +247,6 @@ class Channel(asyncio.BufferedProtocol):
 
     # The rest is what the event loop calls.
 
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self._transport = cast(asyncio.Transport, transport)
-        self._transport.set_write_buffer_limits(_DRAIN_ABOVE_BYTES)
-        self._writable.set()
-        while self._early:
-            self._transport.write(self._early.pop(0))
-        if not self.is_open:
-            self._hang_up()
-
-    def connection_lost(self, exc: Exception | None) -> None:
-        self._transport = None
-        self.close(str(exc or "it hung up"))
-
     def pause_writing(self) -> None:
         if self.is_open:
             self._writable.clear()
@@ -292,28 +254,8 @@ class Channel(asyncio.BufferedProtocol):
     def resume_writing(self) -> None:
         self._writable.set()
 
-    def get_buffer(self, sizehint: int) -> memoryview:
-        return memoryview(self._buffer)[self._filled :]
-
     def buffer_updated(self, nbytes: int) -> None:
         self._silent_ticks, self._has_heard = 0, True
-        self._filled += nbytes
-        view, start, needed = memoryview(self._buffer), 0, 0
-        try:
-            while self.is_open and self._filled - start >= LENGTH_BYTES:
-                needed = self._frames.size_at(view, start, _MAX_PLAIN_BYTES)
-                if start + needed > self._filled:
-                    break
-                self._receive(self._frames.open(view[start : start + needed]))
-                start += needed
-        except (ConnectionError, *_UNDECODABLE) as error:
-            log.warning("closing the connection to %s: %s", self.peer, error)
-            return self.close(str(error))
+        super().buffer_updated(nbytes)
         if self._loop.time() > self._pong_due_s:
             self._pong(_PROMPT)
-        if needed >= len(self._buffer):
-            self._buffer = bytearray(needed + _FIRST_BUFFER_BYTES)
-        elif not start:
-            return
-        memoryview(self._buffer)[: self._filled - start] = view[start : self._filled]
-        self._filled -= start

@@ -28,7 +28,7 @@ from towline.protocol.transfers import Bulk
 
 log = logging.getLogger(__name__)
 
-WIRE_VERSION = 4  # a release that changes any message raises it, and ends that differ in it refuse each other
+WIRE_VERSION = 5  # a release that changes any message raises it, and ends that differ in it refuse each other
 _MAX_FLIGHT_BYTES = 8192
 _MAX_TRUSTED_FLIGHT_BYTES = 65535
 _KEY_BYTES = 32
@@ -61,6 +61,7 @@ class Request(msgspec.Struct, frozen=True):
     target: Endpoint | None = None
     via: int = 0
     bulk: Bulk | None = None  # of a relay
+    is_shared: bool = False  # of a talk, as in Link
 
 
 class Greeting(msgspec.Struct):
@@ -203,7 +204,7 @@ class Callee:
                 raise Revoked(answer.refusal)
             if answer.refusal is not None:
                 raise (Unreachable if answer.final else ConnectionError)(answer.refusal)
-            return Link(sock, self.peer, key, answer.key)
+            return Link(sock, self.peer, key, answer.key, is_shared=request.is_shared)
 
     def close(self) -> None:
         self._tls.sock.close()
@@ -228,7 +229,7 @@ class Caller:
     async def welcome(self) -> Link:
         key = secrets.token_bytes(_KEY_BYTES)
         await self._tls.write(_answer(key=key))
-        return Link(self._tls.sock, self.peer, key, self._key)
+        return Link(self._tls.sock, self.peer, key, self._key, is_shared=self.request.is_shared)
 
     async def refuse(self, reason: str, *, final: bool) -> None:
         await self._tls.write(_answer(refusal=reason[:1000], final=final))

@@ -28,6 +28,7 @@ class Link:
     send_key: bytes = field(repr=False)
     receive_key: bytes = field(repr=False)
     silence_s: float = 10.0  # how long the deployment's timing lets a peer say nothing
+    is_shared: bool = False  # many calls will be under way on it at a time: see store/shared_connection.py
     dial_again: Callable[[], Awaitable["Link"]] | None = None  # given if ranks may wait for this link: see channel.py
 
     def close(self) -> None:

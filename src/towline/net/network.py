@@ -76,6 +76,7 @@ class Network:
         role: Role | None = None,
         timeout_s: float = DIAL_LIMIT_S,
         bulk: Bulk | None = None,
+        is_shared: bool = False,
     ) -> Link:
         """One attempt, which raises OSError. `via` picks the first gateway at each end; by default they rotate."""
         via = next(self._turns) if via is None else via
@@ -88,7 +89,7 @@ class Network:
                     callee = await handshake.call(sock, self.credential)
                 else:
                     callee = await self.call(endpoint.address)
-                link = await callee.ask(Request())
+                link = await callee.ask(Request(is_shared=is_shared))
         except TimeoutError:
             raise TimeoutError(f"no answer from {endpoint.address} at {endpoint.site}") from None
         if link.peer.site != endpoint.site or role not in (None, link.peer.role):

@@ -44,7 +44,7 @@ class Joiner(Generic[Item, Answer]):
     async def _send_waiting(self) -> None:
         try:
             while self._waiting:
-                count = min(len(self._waiting), MAX_REQUEST_MESSAGES if self._server.takes_parts else 1)
+                count = min(len(self._waiting), MAX_REQUEST_MESSAGES)
                 await self._send([self._waiting.popleft() for _ in range(count)])
         finally:
             self._senders -= 1

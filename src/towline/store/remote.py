@@ -4,7 +4,8 @@ A server that has failed is `suspect` until it answers again. A host that vanish
 fails only after half a lease. So a small errand that has another choice calls `promptly`, and turns to that choice as
 soon as the server leaves two probes unanswered. That may be wrong on a swamped host, so cuts never do it.
 
-Gateways cannot look inside a connection, so a store keeps separate ones for each kind of copy from another site.
+Small calls share one connection (`shared_connection.py`), and large ones take streams (`connections.py`). Gateways
+cannot look inside a stream, so a store keeps separate ones for each kind of copy from another site.
 """
 
 import asyncio
@@ -13,19 +14,24 @@ import functools
 import math
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar
 
 from towline.host.clock import now_s
 from towline.host.tasks import Tasks
+from towline.net.link import Link
 from towline.net.network import DIAL_LIMIT_S, Network
 from towline.protocol.base import Digest, Endpoint, Message
-from towline.protocol.store import Get, Roster
+from towline.protocol.datasets import ReadDataset
+from towline.protocol.delivery import ReadInPlace
+from towline.protocol.store import BULK_BYTES, Get, GetThrough, Roster
 from towline.protocol.transfers import Bulk, Urgency
 from towline.store.api import Data, StoreError
-from towline.store.connections import Connections
+from towline.store.connections import Connections, Lane, StreamClosed
 from towline.store.hung_gateways import HungGatewayWatch
 from towline.store.server_list import ServerList
+from towline.store.shared_connection import KeptConnection, SharedConnection, encode, small_size
 from towline.store.spanning import Spanning
 from towline.store.stragglers import Pace, WatchedFetch
 from towline.store.wire import MAX_LEADER_HEADER_BYTES, Chunks, Header, Take, Wire, decode
@@ -34,9 +40,11 @@ DOUBT_S = 0.5  # without any answer, after which a server is probed
 _ANSWER_S, _DIAL_ROUND_TRIPS = 1.0, 16  # the second probe's time limit: seconds, plus round trips
 _STEP_S = 0.05
 _PROBE_EVERY_S = 1.0
-_UNHINDERED = Bulk(Urgency.RESCUE, is_paced=False)  # such connections are kept open, for small requests too
+_UNHINDERED = Bulk(Urgency.RESCUE, is_paced=False)  # such streams are kept open, for urgent copies to borrow
 _DIALLED_WHILE_BORROWING = 4
 _MOST_CONNECTIONS_TRIED = 4
+_READS = (Get, GetThrough, ReadInPlace, ReadDataset)
+_LARGE_READS_S = 5.0  # for so long after a large reply, the next ones are expected to be large
 
 T = TypeVar("T")
 
@@ -47,6 +55,18 @@ class Quiet(StoreError):
 
 def _drop(_: Chunks) -> None:
     pass
+
+
+@dataclass(slots=True)
+class _Call:
+    request: Message
+    chunks: Sequence[Data] = ()
+    take: Take = _drop
+    lane: Lane | None = None
+    needs_stream: bool = False
+    is_fresh: bool = False  # it dials a stream of its own
+    takes_oldest: bool = False  # of the idle streams
+    is_on_kept_connection: bool = False  # its newest try is, and so may have met a gateway that has gone since
 
 
 class Server:
@@ -75,13 +95,14 @@ class Server:
         has_other_way = has_other_gateway and site != me.site
         self._gateway_watch = HungGatewayWatch(self._dial, self.close, background) if has_other_way else None
         self.connections = self._pool(_UNHINDERED)
+        self._shared = KeptConnection(self._dial_shared, background)
+        self._large_read_at_s = -math.inf
         self._probe_at_s: float | None = None
         self._timed_out = False
         self._answer_s = _ANSWER_S + _DIAL_ROUND_TRIPS * rtt_s
         self._heard_at_s = -math.inf
         self._quiet = False
         self._lag_s = self._hung_s = 0.0
-        self.takes_parts = False
         # In the server's own process: answers a request with no connection, or gives None if that one needs it.
         self.shortcut: Callable[[Message], Awaitable[Any] | None] = lambda _: None
         self.shared_directory: Path | None = None
@@ -133,8 +154,9 @@ class Server:
         return self.is_suspect() and self._timed_out
 
     async def probe(self, *, fresh: bool = False, oldest: bool = False) -> None:
+        """With `fresh` it takes a new stream, and with `oldest` the idle one that was last used longest ago."""
         with contextlib.suppress(StoreError):
-            await self._ask(Get(digests=[]), fresh=fresh, oldest=oldest)
+            await self._ask(_Call(Get(digests=[]), needs_stream=fresh or oldest, is_fresh=fresh, takes_oldest=oldest))
 
     async def hint(self, request: Message) -> None:
         """For a request that only saves time."""
@@ -162,13 +184,13 @@ class Server:
             task.cancel()
 
     async def _check_life(self) -> None:
-        """The second probe takes a new connection, since the idle ones may lead through a gateway that has gone.
+        """The second probe takes a new connection, if the kept one may lead through a gateway that has gone.
 
         The wait is counted in short steps, so that time in which this process did not run is not held against it.
         """
         began_s, probes = now_s(), [self._background.start(self.probe())]
         for step in range(math.ceil((DOUBT_S + self._answer_s) / _STEP_S)):
-            if step == round(DOUBT_S / _STEP_S):
+            if step == round(DOUBT_S / _STEP_S) and self.site != self._network.identity.site:
                 probes.append(self._background.start(self.probe(fresh=True)))
             await asyncio.sleep(_STEP_S)
             if self._heard_at_s >= began_s:
@@ -177,6 +199,11 @@ class Server:
         self._quiet = not all(probe.done() for probe in probes)
 
     def close(self) -> None:
+        """Calls that are under way go on, and later ones dial again."""
+        self._shared.retire()
+        self._close_streams()
+
+    def _close_streams(self) -> None:
         for pool in self._pools.values():
             pool.close_idle()
 
@@ -203,81 +230,115 @@ class Server:
         own.open(_DIALLED_WHILE_BORROWING)
         return self.connections
 
-    async def _dial(self, bulk: Bulk = _UNHINDERED) -> Wire:
+    async def _link(self, bulk: Bulk | None, *, is_shared: bool = False) -> Link:
         # A dial that has timed out may only have been starved, and would fare no better with the same limit.
         limit_s = max(self._network.silence_s, DIAL_LIMIT_S if self._timed_out else 0.0)
-        marked = bulk if self._copies_cross_link else None
-        link = await self._network.dial(self.endpoint, role="store", timeout_s=limit_s, bulk=marked)
-        return Wire(link, MAX_LEADER_HEADER_BYTES)
+        return await self._network.dial(self.endpoint, role="store", timeout_s=limit_s, bulk=bulk, is_shared=is_shared)
 
-    async def _exchange(
-        self,
-        request: Message,
-        chunks: Sequence[Data],
-        take: Take,
-        *,
-        fresh: bool = False,
-        oldest: bool = False,
-        is_last_try: bool = False,
-    ) -> Header:
-        if self._copies_cross_link and isinstance(request, Get) and request.digests:
-            return await self._fetch_across_link(request, take)
-        connections = self._connections_of(request)
-        wire = await (self._dial() if fresh else connections.take(oldest=oldest))
-        watch = None if is_last_try else self._gateway_watch
+    async def _dial(self, bulk: Bulk = _UNHINDERED) -> Wire:
+        return Wire(await self._link(bulk if self._copies_cross_link else None), MAX_LEADER_HEADER_BYTES)
+
+    async def _dial_shared(self) -> SharedConnection:
+        return SharedConnection(await self._link(None, is_shared=True), self._hear)
+
+    def _hear(self, lag_s: float, hung_s: float) -> None:
+        self._lag_s, self._hung_s, self._heard_at_s = lag_s, hung_s, now_s()
+
+    def _may_be_small(self, call: _Call) -> bool:
+        """A read's reply has no known size. If the last ones were large, a ticket would only add a round trip."""
+        if call.needs_stream or getattr(call.request, "in_parts", False):
+            return False
+        if isinstance(call.request, Get) and not call.request.digests:
+            return True
+        return not (isinstance(call.request, _READS) and now_s() < self._large_read_at_s + _LARGE_READS_S)
+
+    async def _exchange(self, call: _Call, *, is_last_try: bool) -> Header:
+        if (
+            not self._may_be_small(call)
+            or (size_bytes := small_size(body := encode(call.request), call.chunks)) is None
+        ):
+            return await self._on_stream(call, is_last_try=is_last_try)
+        call.is_on_kept_connection = (kept := self._shared.if_open()) is not None
+        shared = kept or await self._shared.dialled()
+        if not shared.has_room(size_bytes):
+            return await self._on_stream(call, is_last_try=is_last_try)
+
+        def collect(ticket: str) -> Awaitable[Header]:
+            return self._on_stream(call, is_last_try=is_last_try, ticket=ticket)
+
+        if watch := self._gateway_watch:
+            watch.begin(shared)
         try:
-            with watch.over(wire) if watch else contextlib.nullcontext():
-                answer = await wire.call(request, chunks, take)
+            return await shared.call(body, call.chunks, call.take, collect)
+        except OSError:
+            if not shared.was_closed_here:
+                raise
+        finally:
+            if watch:
+                watch.end(shared)
+        # The watch may be wrong, so a call's last try is one that it cannot end.
+        return await (self._on_stream if is_last_try else self._exchange)(call, is_last_try=True)
+
+    async def _on_stream(self, call: _Call, *, is_last_try: bool, ticket: str | None = None) -> Header:
+        request = call.request
+        connections = self._connections_of(request)
+        call.is_on_kept_connection = connections.count_idle() > 0 and not call.is_fresh
+
+        def take(chunks: Chunks) -> None:
+            if sum(map(len, chunks.values())) >= BULK_BYTES:
+                self._large_read_at_s = now_s()
+            call.take(chunks)
+
+        if self._copies_cross_link and isinstance(request, Get) and request.digests:
+            return await self._fetch_across_link(request, take, call.lane, ticket)
+        if call.lane and not is_last_try:
+            with contextlib.suppress(StreamClosed):
+                async with call.lane.turn(connections, request) as wire:
+                    return await wire.call(request, (), take)
+        wire = await (self._dial() if call.is_fresh else connections.take(oldest=call.takes_oldest))
+        if watch := None if is_last_try else self._gateway_watch:
+            watch.begin(wire)
+        try:
+            answer = await wire.call(request, call.chunks, take, ticket)
         except BaseException:
             wire.close()
             raise
-        connections.give_back(wire)
+        finally:
+            if watch:
+                watch.end(wire)
+        if not wire.is_closed:
+            connections.give_back(wire)
         return answer
 
-    async def _fetch_across_link(self, request: Get, take: Take) -> Header:
+    async def _fetch_across_link(self, request: Get, take: Take, lane: Lane | None, ticket: str | None) -> Header:
         """See `stragglers.py`. A call whose connection is closed ends only once `take` is no longer running."""
         for tries_left in reversed(range(_MOST_CONNECTIONS_TRIED)):
-            connections = self._connections_of(request)
-            wire = await connections.take()
-            try:
-                with WatchedFetch(self._paces[request.urgency], take, wire.close if tries_left else None) as fetch:
-                    answer = await wire.call(request, (), fetch.take)
-            except BaseException as error:
-                wire.close()
-                if not (fetch.was_ended and isinstance(error, OSError)):
-                    raise
-            else:
-                if not fetch.was_ended:
-                    connections.give_back(wire)
-                return answer
+            own_lane = lane if lane and tries_left else Lane()
+            with contextlib.suppress(*[StreamClosed] * bool(tries_left)):
+                async with own_lane.turn(self._connections_of(request), request, ticket) as wire:
+                    with WatchedFetch(self._paces[request.urgency], take, wire.close if tries_left else None) as fetch:
+                        return await wire.call(request, (), fetch.take, ticket)
         raise AssertionError
 
-    async def _ask(
-        self,
-        request: Message,
-        chunks: Sequence[Data] = (),
-        take: Take = _drop,
-        *,
-        fresh: bool = False,
-        oldest: bool = False,
-    ) -> Header:
-        reusing = self._connections_of(request).count_idle() > 0 and not fresh
+    async def _ask(self, call: _Call) -> Header:
         try:
             try:
-                header = await self._exchange(request, chunks, take, fresh=fresh, oldest=oldest)
+                header = await self._exchange(call, is_last_try=False)
             except OSError as error:
-                self.close()
-                if isinstance(error, TimeoutError) and (not reusing or self.site == self._network.identity.site):
+                is_near = self.site == self._network.identity.site
+                self._close_streams()
+                if isinstance(error, TimeoutError) and (is_near or not call.is_on_kept_connection):
                     raise
                 # It has restarted, or a gateway has gone or hangs.
-                header = await self._exchange(request, chunks, take, is_last_try=True)
+                call.is_fresh = call.takes_oldest = False
+                header = await self._exchange(call, is_last_try=True)
         except OSError as error:
             self._probe_at_s, self._timed_out = now_s() + _PROBE_EVERY_S, isinstance(error, TimeoutError)
             self._quiet = False
             raise StoreError(f"{self} is out of reach: {error}") from None
-        self._probe_at_s, self._quiet, self._timed_out, self._heard_at_s = None, False, False, now_s()
-        self._lag_s, self.takes_parts = header.lag_s, header.is_part is not None
-        self._roster, self._hung_s = header.roster, header.hung_s
+        self._probe_at_s, self._quiet, self._timed_out = None, False, False
+        self._hear(header.lag_s, header.hung_s)
+        self._roster = header.roster
         self._server_list.hear(self.site, self.index, header.roster)
         if header.error == "lost" and self.disagreement:
             raise StoreError(f"it found no copy, but {self.disagreement}")
@@ -293,21 +354,29 @@ class Server:
     async def call(self, request: Message, reply: Any = None, chunks: Sequence[Data] = ()) -> Any:
         if answer := self._by_shortcut(request):
             return await answer
-        return decode((await self._ask(request, chunks)).body, reply)
+        return decode((await self._ask(_Call(request, chunks))).body, reply)
 
     async def fetch(self, request: Message) -> Chunks:
         if answer := self._by_shortcut(request):
             return dict(await answer)
         found: Chunks = {}
-        await self._ask(request, (), found.update)
+        await self._ask(_Call(request, (), found.update))
         return found
 
-    async def stream(self, request: Message, take: Take) -> None:
+    async def stream(self, request: Message, take: Take, lane: Lane | None = None) -> None:
         """`take` is called as in `Wire.call`, and may be given one twice."""
-        await self._ask(request, (), take)
+        is_bulk = lane is not None or (isinstance(request, Get) and request.urgency is not None)
+        await self._ask(_Call(request, (), take, lane, needs_stream=is_bulk))
 
     async def copy(
-        self, digests: list[Digest], urgency: Urgency | None, arrived: dict[Digest, int], keep: Take, *, in_parts: bool
+        self,
+        digests: list[Digest],
+        urgency: Urgency | None,
+        arrived: dict[Digest, int],
+        keep: Take,
+        *,
+        in_parts: bool,
+        lane: Lane | None = None,
     ) -> None:
         """Gives `keep` each chunk once. A server that sends too few has found its copies damaged."""
         asked, wrong = set(digests), set[Digest]()
@@ -318,10 +387,10 @@ class Server:
             arrived.update((digest, len(data)) for digest, data in new.items())
             keep(new)
 
-        await self.stream(Get(digests=digests, urgency=urgency, unchecked=True, in_parts=in_parts), take)
+        await self.stream(Get(digests=digests, urgency=urgency, unchecked=True, in_parts=in_parts), take, lane)
         if wrong:
             rest = [digest for digest in digests if digest not in arrived]
-            await self.stream(Get(digests=rest, urgency=urgency, in_parts=in_parts), take)
+            await self.stream(Get(digests=rest, urgency=urgency, in_parts=in_parts), take, lane)
 
     async def get(self, digests: list[Digest], urgency: Urgency | None = None) -> Chunks:
         return await self.fetch(Get(digests=digests, urgency=urgency))

@@ -1,7 +1,7 @@
-"""Requests, replies and chunks on one link, one exchange at a time.
+"""A stream: large requests and replies on one link, one exchange at a time. The next requests may be sent ahead.
 
-Copying, encrypting and hashing happen in threads, so that bulk data never holds up the caller's event loop. That is
-why this is not a Channel.
+Copying, encrypting and hashing happen in threads, so that bulk data never holds up the caller's event loop. Small calls
+go by `shared_connection.py`.
 
 A message is a sealed frame (net/frames.py) with its header, which holds the body and the sizes of its chunks, and then
 the chunks end to end, cut into frames. An empty frame in the place of a header says "still working".
@@ -16,8 +16,9 @@ import socket
 import struct
 import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
-from typing import Annotated, Any, TypeVar
+from collections import deque
+from collections.abc import Awaitable, Callable, Iterator, Sequence
+from typing import Annotated, Any, Protocol, TypeVar
 
 import msgspec
 
@@ -27,11 +28,12 @@ from towline.net.channel import decoder_of
 from towline.net.frames import LENGTH_BYTES, SEALED_OVERHEAD_BYTES, SealedFrames
 from towline.net.link import Link
 from towline.protocol.base import Digest
+from towline.protocol.identity import Identity
 from towline.protocol.store import Roster
 from towline.store.api import MAX_CHUNK_BYTES, Data, ErrorCode, StoreError, digest_of
 from towline.store.pool import LEAST_POOLED_BYTES, borrow, hash_once
 
-WIRE_VERSION = 2
+WIRE_VERSION = 3
 MAX_CHUNKS = 1024  # in one message, and together at most MAX_CHUNK_BYTES
 MAX_REQUEST_MESSAGES = 8  # one request carries at most as much as this many messages
 MAX_HEADER_BYTES = 1 << 20
@@ -48,6 +50,7 @@ _LEAST_PACED_BYTES = 16 << 10
 T = TypeVar("T")
 Chunks = dict[Digest, Data]
 Take = Callable[[Chunks], None]
+DiskState = Callable[[], tuple[float, float]]  # gives a reply's `lag_s` and `hung_s`
 _threads = ThreadPool(1024, "wire")  # made on demand; most only wait on a socket
 
 
@@ -57,9 +60,10 @@ class Header(msgspec.Struct, array_like=True):
     sizes: Annotated[list[Annotated[int, msgspec.Meta(ge=0)]], msgspec.Meta(max_length=MAX_CHUNKS)]
     error: ErrorCode | None  # the body is then its text
     lag_s: float = 0.0  # in a reply: how long the server's disk takes for a commit at present
-    is_part: bool | None = None  # None: the sender's release knows of no parts
+    is_part: bool = False
     roster: Roster | None = None  # in a reply
     hung_s: float = 0.0  # in a reply: for how long the server's disk has been hung
+    ticket: str | None = None  # in a request: it was made on a shared connection, and its reply proved large
 
 
 def decode(data: Data | msgspec.Raw, shape: Any) -> Any:
@@ -69,10 +73,25 @@ def decode(data: Data | msgspec.Raw, shape: Any) -> Any:
         raise StoreError(f"a malformed message: {error}", "invalid") from None
 
 
+class Exchange(Protocol):
+    """One request, as the server sees it. `Wire` describes the calls."""
+
+    peer: Identity
+    roster: Roster | None  # for the reply
+
+    async def read_chunks(self, header: Header) -> Chunks: ...
+    async def while_working(self, work: Awaitable[T]) -> T: ...
+    async def send_parts(self, reads: Sequence[Callable[[], Sequence[Data]]], bytes_s: float | None) -> None: ...
+    async def reply(self, body: object, chunks: Sequence[Data] = (), bytes_s: float | None = None) -> None: ...
+    async def refuse(self, error: StoreError) -> None: ...
+
+
 class Wire:
     """Its calls raise OSError, after which it must be closed."""
 
-    def __init__(self, link: Link, max_header_bytes: int = MAX_HEADER_BYTES) -> None:
+    def __init__(
+        self, link: Link, max_header_bytes: int = MAX_HEADER_BYTES, disk_state: DiskState = lambda: (0.0, 0.0)
+    ) -> None:
         self.peer, self.silence_s = link.peer, link.silence_s
         self.silent_since_s = math.inf  # set while a small request waits for its answer to begin
         self._speaks_every_s = min(STILL_WORKING_EVERY_S, link.silence_s / 4)
@@ -80,8 +99,9 @@ class Wire:
         self._max_header_bytes = max_header_bytes
         self._framing = SealedFrames(link.send_key, link.receive_key)
         self._busy: asyncio.Future[Any] | None = None
-        self._is_closed = False
-        self.lag_s = self.hung_s = 0.0
+        self.is_closed = False
+        self._disk_state, self._lag_s, self._hung_s = disk_state, 0.0, 0.0
+        self._ahead: deque[memoryview] = deque()  # what the socket has not taken of each request that was sent ahead
         self.roster: Roster | None = None
         timeout = struct.pack("ll", *divmod(int(link.silence_s * 1e6), 1_000_000))
         for option in (socket.SO_RCVTIMEO, socket.SO_SNDTIMEO):
@@ -95,7 +115,7 @@ class Wire:
         self._sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _NEAR_BUFFER_BYTES)
 
     def close(self) -> None:
-        self._is_closed = True
+        self.is_closed = True
         if self._busy and not self._busy.done():
             # Closing under the thread would let it use the descriptor's next owner.
             with contextlib.suppress(OSError):
@@ -103,6 +123,10 @@ class Wire:
             self._busy.add_done_callback(self._close_after)
         else:
             self._sock.close()
+
+    def leave(self) -> None:
+        """For one that leads through a gateway which hangs."""
+        self.close()
 
     def _close_after(self, busy: asyncio.Future[Any]) -> None:
         busy.exception()  # nobody is left to hear of it
@@ -118,7 +142,15 @@ class Wire:
         self._busy = None
         return result
 
-    async def call(self, request: object, chunks: Sequence[Data], take: Take) -> Header:
+    def send_ahead(self, request: object, ticket: str | None = None) -> bool:
+        """Sends a request without chunks, while earlier ones are being answered. `call` follows in the same order.
+
+        Returns whether it has left whole. If not, send no other until its `call` has ended.
+        """
+        self._ahead.append(unsent := self._send_at_once(request, (), ticket))
+        return not unsent
+
+    async def call(self, request: object, chunks: Sequence[Data], take: Take, ticket: str | None = None) -> Header:
         """`take` is given the chunks of each part and of the reply. It may block only if the request is `in_parts`."""
 
         def send() -> None:
@@ -126,7 +158,7 @@ class Wire:
             *parts, last = fit_parts(sizes) if len(fit_messages(sizes)) > 1 else [list(sizes)]
             for part in parts:
                 self._send(request, [chunks[at] for at in part], is_part=True)
-            self._send(request, [chunks[at] for at in last])
+            self._send(request, [chunks[at] for at in last], ticket=ticket)
 
         def receive(header: Header) -> Header:
             while True:
@@ -140,9 +172,13 @@ class Wire:
             begin()
             return receive(self._read_header())
 
-        if getattr(request, "in_parts", False) or sum(map(len, chunks)) > _ON_LOOP_BYTES or len(chunks) > MAX_CHUNKS:
+        if self._ahead:
+            unsent = self._ahead.popleft()
+        elif sum(map(len, chunks)) > _ON_LOOP_BYTES or len(chunks) > MAX_CHUNKS:
             return await self._in_thread(lambda: exchange(send))
-        if unsent := self._send_at_once(request, chunks):
+        else:
+            unsent = self._send_at_once(request, chunks, ticket)
+        if unsent or getattr(request, "in_parts", False):
             return await self._in_thread(lambda: exchange(lambda: self._write(unsent)))
         self.silent_since_s = now_s()
         if not await self._await_header(self.silence_s):
@@ -150,9 +186,9 @@ class Wire:
         header = self._read_header()
         return receive(header) if self._have_arrived(header) else await self._in_thread(lambda: receive(header))
 
-    def _send_at_once(self, body: object, chunks: Sequence[Data]) -> memoryview:
+    def _send_at_once(self, body: object, chunks: Sequence[Data], ticket: str | None = None) -> memoryview:
         """Returns what the socket did not take."""
-        message = memoryview(b"".join(self._frames(body, chunks)))
+        message = memoryview(b"".join(self._frames(body, chunks, ticket=ticket)))
         with contextlib.suppress(BlockingIOError):
             return message[self._sock.send(message, socket.MSG_DONTWAIT) :]
         return message
@@ -174,7 +210,7 @@ class Wire:
             loop.remove_reader(fd)
             timer.cancel()
             waiting.set_result(None)
-        if self._is_closed:
+        if self.is_closed:
             raise ConnectionError(f"the connection to {self.peer} was closed here")
         if (arrived := self._peek()) is None:
             raise TimeoutError(f"{self.peer} fell silent")
@@ -209,6 +245,7 @@ class Wire:
         return read(header) if self._have_arrived(header) else await self._in_thread(lambda: read(header))
 
     async def reply(self, body: object, chunks: Sequence[Data] = (), bytes_s: float | None = None) -> None:
+        self._lag_s, self._hung_s = self._disk_state()
         if sum(map(len, chunks)) > _ON_LOOP_BYTES:
             return await self._in_thread(lambda: self._send(body, chunks, bytes_s=bytes_s))
         if unsent := self._send_at_once(body, chunks):
@@ -244,10 +281,12 @@ class Wire:
             self._write(self._framing.seal(b""))
 
     async def refuse(self, error: StoreError) -> None:
+        self._lag_s, self._hung_s = self._disk_state()
         await self._in_thread(lambda: self._send(str(error), (), error.code))
 
-    async def while_working(self, work: asyncio.Future[T]) -> T:
+    async def while_working(self, work: Awaitable[T]) -> T:
         """Keeps the caller waiting until `work` is done. The work is cancelled as soon as the caller has gone."""
+        work = asyncio.ensure_future(work)
         try:
             if not (await asyncio.wait([work], timeout=_UNWATCHED_S))[0]:
                 while not await self._wait_watching(work):
@@ -291,10 +330,16 @@ class Wire:
                         self._sock.recv(1, socket.MSG_PEEK | socket.MSG_DONTWAIT)
 
     def _frames(
-        self, body: object, chunks: Sequence[Data], error: ErrorCode | None = None, is_part: bool = False
+        self,
+        body: object,
+        chunks: Sequence[Data],
+        error: ErrorCode | None = None,
+        is_part: bool = False,
+        ticket: str | None = None,
     ) -> Iterator[memoryview]:
         """Frames of data share one buffer."""
-        header = WIRE_VERSION, body, list(map(len, chunks)), error, self.lag_s, is_part, self.roster, self.hung_s
+        sizes = list(map(len, chunks))
+        header = WIRE_VERSION, body, sizes, error, self._lag_s, is_part, self.roster, self._hung_s, ticket
         yield self._framing.seal(msgspec.msgpack.encode(header))
         data = memoryview(chunks[0] if len(chunks) == 1 else b"".join(chunks))
         buffer = borrow(min(len(data), _FRAME_BYTES) + SEALED_OVERHEAD_BYTES)
@@ -309,9 +354,10 @@ class Wire:
         bytes_s: float | None = None,
         *,
         is_part: bool = False,
+        ticket: str | None = None,
     ) -> None:
         due_at = time.monotonic()
-        for frame in self._frames(body, chunks, error, is_part):
+        for frame in self._frames(body, chunks, error, is_part, ticket):
             if bytes_s is None:
                 self._write(frame)
                 continue

@@ -84,8 +84,9 @@ from towline.store.server.puts import Puts
 from towline.store.server.reconcile import reconcile, retry_unreadable
 from towline.store.server.roots import Roots
 from towline.store.server.sending import Sender, Sending
+from towline.store.server.shared_connection import AnsweringEnd, LargeReplies
 from towline.store.server.window import Window
-from towline.store.wire import MAX_HEADER_BYTES, MAX_LEADER_HEADER_BYTES, Chunks, Header, Wire, decode
+from towline.store.wire import MAX_HEADER_BYTES, MAX_LEADER_HEADER_BYTES, Chunks, Exchange, Header, Wire, decode
 
 _TRANSFERS_AT_ONCE = 32  # of each kind and for each site, so that one cannot starve or deadlock another
 _PUT_DELAY_S = 0.15
@@ -105,13 +106,14 @@ _ROLES: list[tuple[tuple[type, ...], set[Role]]] = [
     ((MakeDurable, CheckRoot, BeginCollection, MarkRoots, CheckRoots, Sweep, NoteHalt), {"coordinator"}),
     ((ReadMirror, UpdateMirror, RefillMirror), {"coordinator"}),
 ]
+_ROLES_BY_KIND = {kind: roles for kinds, roles in _ROLES for kind in kinds}
 
 _Write = Put | Claim | StoreDatasetFiles
 log = logging.getLogger(__name__)
 
 
 def _authorise(peer: Identity, request: Request) -> None:
-    if not any(isinstance(request, kinds) and peer.role in roles for kinds, roles in _ROLES):
+    if peer.role not in _ROLES_BY_KIND.get(type(request), ()):
         raise StoreError(f"{peer} may not send {type(request).__name__}", "denied")
     if isinstance(request, GetUsage) and request.leader and peer.role != "coordinator":
         raise StoreError(f"{peer} is not a coordinator", "denied")
@@ -149,6 +151,7 @@ class Requests:
         self._retrying: asyncio.Task[None] | None = None
         self._windows: dict[object, Window] = defaultdict(lambda: Window(_TRANSFERS_AT_ONCE))
         self._windows[Put, self._site] = Window(_TRANSFERS_AT_ONCE, _PUT_DELAY_S)
+        self._large_replies = LargeReplies()
         self._left_reports = LeftReports(store.index, fleet.network.deployment.timing.patience_s)
         self._reads = {urgency: Transfer(urgency) for urgency in Urgency}
         self._file_system = FileSystemTurns(fleet.background)
@@ -172,15 +175,22 @@ class Requests:
         is_named = str(error).startswith(("store ", "no ")) or error.code not in ("full", "unreachable")
         return error if is_named else StoreError(f"{self._name}: {error}", error.code)
 
+    def _disk_state(self) -> tuple[float, float]:
+        return self._store.index.lag_s, self._store.medium.hung_s
+
     async def serve(self, link: Link) -> None:
-        wire = Wire(link, MAX_LEADER_HEADER_BYTES if link.peer.role == "coordinator" else MAX_HEADER_BYTES)
-        with contextlib.closing(wire), contextlib.suppress(OSError):
+        if link.is_shared:
+            return await AnsweringEnd(link, self._serve_one, self._disk_state, self._large_replies).run()
+        most_bytes = MAX_LEADER_HEADER_BYTES if link.peer.role == "coordinator" else MAX_HEADER_BYTES
+        with contextlib.closing(Wire(link, most_bytes, self._disk_state)) as wire, contextlib.suppress(OSError):
             if (link.peer.role, link.peer.site) == ("proxy", self._site):
                 wire.keep_senders_back()
             while True:
-                await self._serve_one(wire, await wire.next_request(2 * IDLE_S))
+                header = await wire.next_request(2 * IDLE_S)
+                if not await self._large_replies.send(header, wire):
+                    await self._serve_one(wire, header)
 
-    async def _serve_one(self, wire: Wire, header: Header) -> None:
+    async def _serve_one(self, wire: Exchange, header: Header) -> None:
         wire.roster = self._fleet.server_list.roster_for(wire.peer)  # from before the work, which it may have shaped
         try:
             request: Request = decode(header.body, Request)
@@ -192,15 +202,13 @@ class Requests:
         async with self._turn(wire, request, sum(header.sizes)):
             chunks = await wire.read_chunks(header)
             try:
-                answer = await wire.while_working(asyncio.ensure_future(self._answer(wire.peer, request, chunks)))
-                wire.lag_s, wire.hung_s = self._store.index.lag_s, self._store.medium.hung_s
+                answer = await wire.while_working(self._answer(wire.peer, request, chunks))
                 if isinstance(answer, Sending) and answer.parts:
                     # An overdue read ends the connection, on which its thread could otherwise still write.
                     sending = wire.send_parts(answer.parts, answer.bytes_s)
                     await self._store.reads.unless_overdue(sending, answer.digests)
                     await wire.while_working(asyncio.ensure_future(self.sender.finish(answer)))
             except StoreError as error:
-                wire.hung_s = self._store.medium.hung_s
                 return await wire.refuse(self._named(error))
             if isinstance(answer, Sending):
                 await wire.reply(None, answer.chunks, answer.bytes_s)
@@ -214,7 +222,7 @@ class Requests:
             raise StoreError(f"{self._name} has a deployment.toml that lists no coordinator at {peer.site}")
 
     @contextlib.asynccontextmanager
-    async def _turn(self, wire: Wire, request: Request, size_bytes: int) -> AsyncIterator[None]:
+    async def _turn(self, wire: Exchange, request: Request, size_bytes: int) -> AsyncIterator[None]:
         """Whatever moves chunks waits for a place, in the order of the site's line."""
         if not isinstance(request, Put | Get | GetThrough) or (isinstance(request, Get) and not request.digests):
             yield
