@@ -15,10 +15,11 @@ from towline.host.tasks import Tasks, Wakeup, together
 from towline.protocol.base import Digest
 from towline.protocol.carrying import MAX_WANTED, Carried, Carry, Connect, Done, Errand, FetchInto, FinishPack, Way
 from towline.store.api import Data, StoreError
-from towline.store.fleet import WARM_CONNECTIONS, Fleet
+from towline.store.fleet import Fleet
 from towline.store.pack import GrowingPack, PackFile
 from towline.store.pool import held_bytes
 from towline.store.remote import Server
+from towline.store.watching import WARM_CONNECTIONS
 from towline.store.wire import Chunks
 
 LEAST_CARRIED_CHUNKS = 48  # fewer have arrived before a node could connect to the other site

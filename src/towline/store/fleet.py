@@ -7,7 +7,6 @@ one, and a suspect one last.
 
 import asyncio
 import contextlib
-import itertools
 import math
 import secrets
 from collections import defaultdict
@@ -31,6 +30,7 @@ from towline.store.remote import Quiet, Server
 from towline.store.server_list import ServerList
 from towline.store.shared_disk import READ_LIMIT_S, Hung, SharedDisk
 from towline.store.spanning import Spanning
+from towline.store.watching import watch_servers
 from towline.store.wire import Chunks, fit_messages
 
 _RETRY_EVERY_S = 0.25
@@ -46,9 +46,6 @@ T = TypeVar("T")
 def worst(errors: Sequence[StoreError]) -> StoreError:
     """What to report when every server has failed. Being full is what a person must hear of."""
     return next((error for error in errors if error.code == "full"), errors[0])
-
-
-WARM_CONNECTIONS = 4  # to each server of another site, so that a move's copy begins with no dial
 
 
 class Fleet:
@@ -108,27 +105,7 @@ class Fleet:
                 server.close()
 
     def watch(self) -> None:
-        """For a long-lived process: finds silent servers before a request has to, and keeps connections to each."""
-
-        async def watch(server: Server) -> None:
-            while server in self._servers.get(server.site, ()):
-                await asyncio.sleep(self.network.silence_s / 2)
-                await server.probe(oldest=True)
-                if server.site != self.network.identity.site and not server.is_suspect():
-                    server.connections.open(min(server.connections.count_idle() + 1, WARM_CONNECTIONS))
-
-        async def begin() -> None:
-            # One at a time. If every server dialled every other at once, the gateways' handshakes would time out, and
-            # be repeated and sent round third sites until none got through.
-            for server in [server for servers in self._servers.values() for server in servers]:
-                await asyncio.wait([self.background.start(server.probe())], timeout=self.network.silence_s)
-                self.background.start(watch(server))
-            far = [each for site, some in self._servers.items() if site != self.network.identity.site for each in some]
-            for count, server in itertools.product(range(2, WARM_CONNECTIONS + 1), far):
-                if not server.is_suspect():
-                    await asyncio.gather(*server.connections.open(count))
-
-        self.background.start(begin())
+        self.background.start(watch_servers(self.network, lambda: self._servers, self.background))
 
     def responsive(self, site: str) -> list[Server]:
         return [server for server in self.servers(site) if not server.is_silent()]
