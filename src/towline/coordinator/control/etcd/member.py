@@ -277,6 +277,6 @@ class Member:
             for partner, third in (self.peers, self.peers[::-1]):
                 if self.status.leads_etcd and third.is_gone and (s := partner.status) and third.index in s.misses:
                     with contextlib.suppress(EtcdError):
-                        if not (await etcd.pair())[0]:
+                        if not (await etcd.pair())[0] and third.is_gone:  # it may have been promoted meanwhile
                             log.warning("replica %d is gone; the other two go on as a pair", third.index)
                             await admission.pair_off({self._index, partner.index})
