@@ -149,13 +149,21 @@ def test_a_slow_producer_is_waited_for(towline):
     assert subprocess.check_output(pipeline, shell=True, cwd=towline.cwd, env=towline.env) == b"42\n"
 
 
+def run_with_a_gate(towline, gate, last_line):
+    """The command for a script that prints `started`, and then waits for that file."""
+    gate.parent.mkdir()
+    towline.script("job.sh", f"echo started; until [ -e {gate} ]; do sleep 0.05; done; {last_line}")
+    return [TOWLINE, "run", "-n", "1", "--env", f"TOWLINE_WRITABLE={gate.parent}", "./job.sh"]
+
+
 @pytest.mark.parametrize(("late", "status"), [(b"", 0), (b"42\n", 1)])
-def test_an_inherited_pipe_is_not_waited_for_but_may_not_speak_late(towline, late, status):
-    towline.script("job.sh", "echo started; sleep 2; touch out")
-    command, pipes = [TOWLINE, "run", "-n", "1", "./job.sh"], {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+def test_an_inherited_pipe_is_not_waited_for_but_may_not_speak_late(towline, tmp_path, late, status):
+    command = run_with_a_gate(towline, gate := tmp_path / "gates/go", "touch out")
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
     with subprocess.Popen(command, cwd=towline.cwd, env=towline.env, bufsize=0, **pipes) as run:
         assert run.stdout.readline() == b"started\n"
         run.stdin.write(late)
+        gate.touch()
         assert run.wait() == status
     assert (towline.cwd / "out").exists()
 
@@ -173,15 +181,15 @@ def test_results_that_cannot_be_written_are_kept(towline, tmp_path):
     assert (tmp_path / "again/result").read_text() == "precious\n"
 
 
-def test_a_file_that_is_edited_during_the_run_is_not_overwritten(towline):
+def test_a_file_that_is_edited_during_the_run_is_not_overwritten(towline, tmp_path):
     (towline.cwd / "notes").write_text("first\n")
-    towline.script("job.sh", "echo started; sleep 2; echo job > notes")
-    command = [TOWLINE, "run", "-n", "1", "./job.sh"]
+    command = run_with_a_gate(towline, gate := tmp_path / "gates/go", "echo job > notes")
     with subprocess.Popen(
         command, cwd=towline.cwd, env=towline.env, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE
     ) as run:
         assert run.stdout.readline() == b"started\n"
         (towline.cwd / "notes").write_text("edited by hand\n")
+        gate.touch()
     assert run.returncode == 0
     assert (towline.cwd / "notes").read_text() == "job\n"
     assert (towline.cwd / "notes.yours").read_text() == "edited by hand\n"

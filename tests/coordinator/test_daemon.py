@@ -1,19 +1,24 @@
 """The coordinator as a process, with real stores, gateways and agents, and stub ranks."""
 
 import asyncio
+import contextlib
 import resource
 import shutil
 import signal
+import sqlite3
+import tempfile
 
 import pytest
 
 from tests.stub_ranks.rig import StubRig, describe_stubs
+from tests.support.lab import wait_until
 from towline.coordinator.state.committed_statuses import WITHHELD
 from towline.protocol import api
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import Timing
 from towline.protocol.jobs import ENDED, JobStatus, StoryLine
 from towline.protocol.timeline import Timeline
+from towline.store.server.index import MIRROR_FILE
 
 LONE = "coordinator-a-0"
 TIMING = Timing(lease_s=8.0, patience_s=40.0)
@@ -220,6 +225,15 @@ async def test_an_epoch_that_only_a_wiped_site_knew_of_is_not_used_again(rig, tm
     assert (await ann.status(job))[0].incarnations[-1].epoch > lost
 
 
+def has_mirror(store_path):
+    """It reads a copy, since the server keeps the file locked."""
+    with tempfile.TemporaryDirectory() as copy, contextlib.suppress(sqlite3.Error, FileNotFoundError):
+        for file in store_path.glob(f"{MIRROR_FILE}*"):
+            shutil.copy(file, copy)
+        with contextlib.closing(sqlite3.connect(f"{copy}/{MIRROR_FILE}")) as db:
+            return db.execute("SELECT 1 FROM marks WHERE name = 'whole' AND revision > 0").fetchone()
+
+
 async def test_a_wiped_mirror_is_filled_again(rig, tmp_path):
     ann = rig.user("ann")
     (job,) = await ann.submit("sleep 1000", 4, checkpoint_every_s=0.3)
@@ -229,7 +243,7 @@ async def test_a_wiped_mirror_is_filled_again(rig, tmp_path):
         shutil.rmtree(tmp_path / "sites" / site / "store-0")
         rig.start(f"store-{site}-0")
     await checkpointed_again(ann, job)
-    await asyncio.sleep(2)
+    await asyncio.to_thread(wait_until, lambda: all(has_mirror(tmp_path / f"sites/{site}/store-0") for site in "ab"))
     rig.kill(LONE)
     shutil.rmtree(tmp_path / "coordinator")
     rig.start(LONE)

@@ -2,11 +2,10 @@
 
 import re
 
-import pytest
-
 from tests.end_to_end.test_directives import completed, me  # noqa: F401
 from tests.support.command import shared_home  # noqa: F401
-from tests.support.slurm import needs_slurm, slurm_clusters
+from tests.support.slurm import slurm_clusters
+from tests.support.slurm_answers import answer_of_slurm
 from towline.batch.variables import WITHOUT_VALUE
 
 # Those that name the cluster, its nodes or the account, or count its hardware threads.
@@ -30,12 +29,6 @@ echo trouble >&2
 """
 
 
-@pytest.fixture(scope="module")
-def slurm(tmp_path_factory):
-    with slurm_clusters(tmp_path_factory.mktemp("slurm"), ["a"]) as clusters:
-        yield clusters["a"]
-
-
 def seen_in(directory):
     variables = dict(line.split("=", 1) for line in (directory / "variables").read_text().splitlines())
     values = {name: "" if OF_THE_CLUSTER.search(name) else value for name, value in variables.items()}
@@ -44,8 +37,17 @@ def seen_in(directory):
     return values, {path.name: path.read_text() for path in directory.glob("out-*")}
 
 
-@needs_slurm
-def test_a_script_sees_the_same(slurm, me, tmp_path):  # noqa: F811
+def under_slurm(top, scripts):
+    with slurm_clusters(top, ["a"]) as clusters:
+        for index, script in enumerate(scripts):
+            (real := top / f"real{index}").mkdir()
+            (real / "job.slurm").write_text(script)
+            clusters["a"].run("sbatch", "--wait", "-D", real, real / "job.slurm")
+            variables, files = seen_in(real)
+            yield {name: value for name, value in variables.items() if name not in NOT_ASKED_FOR}, files
+
+
+def test_a_script_sees_the_same(me, tmp_path):  # noqa: F811
     cases = [
         "#SBATCH -N2 -t 5",
         "#SBATCH --nodes 2 --tasks-per-node=2 -t 0-0:30 # the most\n#SBATCH --job 'spring tide' -e out-errors",
@@ -53,14 +55,13 @@ def test_a_script_sees_the_same(slurm, me, tmp_path):  # noqa: F811
         "#SBATCH -n 1 -c 2 --array=7 -A ocean --export=ALL,A=1 --time 10:00",
         "#SBATCH -N 1 -n 1 -t 5 --overcommit --open-mode=append",
     ]
-    for index, directives in enumerate(cases):
-        (real := tmp_path / f"real{index}").mkdir()
-        for directory in (real, me.cwd):
-            (directory / "job.slurm").write_text(SCRIPT.format(directives))
-        slurm.run("sbatch", "--wait", "-D", real, real / "job.slurm")
+    scripts = [SCRIPT.format(directives) for directives in cases]
+    question = [scripts, OF_THE_CLUSTER.pattern, sorted(NOT_ASKED_FOR)]
+    answers = answer_of_slurm("directives", question, lambda: list(under_slurm(tmp_path, scripts)))
+    for index, (directives, (wanted, wanted_files)) in enumerate(zip(cases, answers, strict=True)):
+        (me.cwd / "job.slurm").write_text(scripts[index])
         me("fetch", *completed(me, "job.slurm"), ours := tmp_path / f"ours{index}")
-        (wanted, wanted_files), (variables, files) = seen_in(real), seen_in(next(ours.rglob("variables")).parent)
-        wanted = {name: value for name, value in wanted.items() if name not in NOT_ASKED_FOR}
+        variables, files = seen_in(next(ours.rglob("variables")).parent)
         assert {name: variables.get(name) for name in wanted} == wanted, directives
         assert files == wanted_files, directives
         assert variables.keys() - wanted.keys() <= {"SLURM_JOB_START_TIME", "SLURM_JOB_END_TIME"}  # since Slurm 23

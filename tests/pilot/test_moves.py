@@ -26,6 +26,10 @@ WITH_THREAD = "import threading, time; threading.Thread(target=time.sleep, args=
 COUNT = "for i in $(seq 60); do echo $PMI_RANK $i; echo $i >> log.$PMI_RANK; sleep 0.05; done"
 
 
+def wait_for(gate):
+    return f"until [ -e {gate} ]; do sleep 0.05; done"
+
+
 def counted(*ranks):
     return "".join(f"{rank} {i}\n" for rank in ranks for i in range(1, 61))
 
@@ -64,12 +68,14 @@ async def test_output_rolls_back_and_follows_a_rank_to_another_node(two_sites):
         await follow(rig, run, {}, user="bea")
 
 
-async def test_steps_are_neither_dropped_nor_repeated(rig):
-    nodes = await rig.add_nodes("a", "a")
-    step = "echo {0} >> steps; echo {0}; sleep 2; echo {0} done >> steps"
-    spec = await rig.spec(2, "sh", "-c", "echo rank; sleep 2", before=step.format("before"), after=step.format("after"))
+async def test_steps_are_neither_dropped_nor_repeated(rig, tmp_path):
+    def step(name):
+        return f"echo {name} >> steps; echo {name}; {wait_for(tmp_path / name)}; echo {name} done >> steps"
+
+    nodes, ranks = await rig.add_nodes("a", "a"), f"echo rank; {wait_for(tmp_path / 'ranks')}"
+    spec = await rig.spec(2, "sh", "-c", ranks, before=step("before"), after=step("after"))
     checkpoint = None
-    for rank in (-1, 0, 2):
+    for rank, gate in (-1, "before"), (0, "ranks"), (2, "after"):
         run = rig.launch(spec, nodes, checkpoint)
         await run.report(Started)
         seen = {}
@@ -78,15 +84,17 @@ async def test_steps_are_neither_dropped_nor_repeated(rig):
         checkpoint = await run.cut(stay_parked=True)
         await run.stop()
         nodes.reverse()
+        (tmp_path / gate).touch()
     exited = await rig.launch(spec, nodes, checkpoint).report(Exited)
     assert await rig.printed(exited) == "before\nrank\nrank\nafter\n"
     assert (await rig.fetch(exited) / "steps").read_text() == "before\nbefore done\nafter\nafter done\n"
 
 
-async def test_parked_ranks_wait_for_unpark(rig):
-    run = rig.launch(await rig.spec(2, "sleep", "1"), await rig.add_nodes("a", "a"))
+async def test_parked_ranks_wait_for_unpark(rig, tmp_path):
+    run = rig.launch(await rig.spec(2, "sh", "-c", wait_for(tmp_path / "gate")), await rig.add_nodes("a", "a"))
     await run.report(Started)
     await run.cut(stay_parked=True)
+    (tmp_path / "gate").touch()
     await asyncio.sleep(2)
     assert not run.reports(Exited)
     run.nodes[0].order(Unpark(incarnation=run.incarnation, cut=1))

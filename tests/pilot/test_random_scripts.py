@@ -11,7 +11,8 @@ from tests.other_mpis.installations import MPIS, Mpi
 from tests.pilot.test_steps import through_restarts
 from tests.support import launcher_lines, legs
 from tests.support.scenario import files_of
-from tests.support.slurm import PATH, needs_slurm, slurm_clusters
+from tests.support.slurm import PATH, slurm_clusters
+from tests.support.slurm_answers import answer_of_slurm
 from towline.client import Job
 from towline.client.members import expand
 from towline.protocol.store import Hold
@@ -109,24 +110,19 @@ def script_of(lines):
     return "\n".join(["#!/bin/bash", "TOP=$PWD MPIEXEC=${MPIEXEC:-mpirun}", "umask 022", *lines, ""])
 
 
-@pytest.fixture(scope="module")
-def slurm(tmp_path_factory):
-    with slurm_clusters(tmp_path_factory.mktemp("slurm"), ["a"], nodes=NODES) as clusters:
-        yield clusters["a"]
-
-
 def made_in(directory):
-    return {name: data for name, data in files_of(directory).items() if name != "legs"}
+    return {name: data.decode("latin-1") for name, data in files_of(directory).items() if name != "legs"}
 
 
-def under_slurm(cluster, work, text):
+def under_slurm(work, text):
     # Slurm 22.05 often hangs on a busy host if each task has an input file of its own, so there the task opens it.
     for_slurm = text.replace("-i in.%t cksum", "sh -c 'cksum <in.$SLURM_PROCID'")
     (legs.prepare(work) / "job.sh").write_text(for_slurm)
     outputs = ["-o", work.with_name("stdout"), "-e", work.with_name("stderr")]
     size = [f"-N{NODES}", f"-n{SLOTS}", f"--ntasks-per-node={SLOTS // NODES}"]
     sbatch = ["env", *UNDER_SLURM, "sbatch", "--wait", *size, "-D", work, *outputs, work / "job.sh"]
-    status = cluster.run("sh", "-c", '"$@" >/dev/null; echo $?', "sh", *sbatch)
+    with slurm_clusters(work.parent, ["a"], nodes=NODES) as clusters:
+        status = clusters["a"].run("sh", "-c", '"$@" >/dev/null; echo $?', "sh", *sbatch)
     (work / "job.sh").write_text(text)
     return work.with_name("stdout").read_text(), made_in(work), int(status)
 
@@ -141,16 +137,14 @@ async def spec_of(rig, inputs):
     return msgspec.structs.replace(member.spec, **trees)
 
 
-@needs_slurm
 @pytest.mark.parametrize("seed", SEEDS)
 @pytest.mark.parametrize("mpi", BUILDS)
-async def test_a_random_script(two_sites, slurm, tmp_path, mpi, seed):
-    await compare(two_sites, slurm, tmp_path, mpi, seed, Script(f"{mpi} {seed}").text())
+async def test_a_random_script(two_sites, tmp_path, mpi, seed):
+    await compare(two_sites, tmp_path, f"script-{mpi}-{seed}", mpi, seed, Script(f"{mpi} {seed}").text())
 
 
-@needs_slurm
-async def test_each_flag_of_srun(two_sites, slurm, tmp_path):
-    await compare(two_sites, slurm, tmp_path, "mpich", 0, script_of(launcher_lines.SRUN))
+async def test_each_flag_of_srun(two_sites, tmp_path):
+    await compare(two_sites, tmp_path, "flags-of-srun", "mpich", 0, script_of(launcher_lines.SRUN))
 
 
 @pytest.mark.parametrize("mpi", launcher_lines.MPIEXEC)
@@ -174,16 +168,12 @@ async def test_each_flag_of_mpiexec_does_what_that_mpis_own_does(two_sites, tmp_
     )
 
 
-async def compare(two_sites, slurm, tmp_path, mpi, seed, text):
+async def compare(two_sites, tmp_path, name, mpi, seed, text):
     inputs = legs.prepare(tmp_path / "in", *BUILDS[mpi])
     (inputs / "job.sh").write_text(text)
     exited, widths = await through_restarts(two_sites, await spec_of(two_sites, inputs), seed, longest_s=0.8)
     found = await two_sites.printed(exited), made_in(await two_sites.fetch(exited)), exited.exit_status
-    expected = under_slurm(slurm, tmp_path / "stock", text)
-    assert found == expected, (
-        text,
-        exited.failure,
-        await two_sites.printed(exited, "stderr"),
-        (tmp_path / "stderr").read_text(),
-    )
+    question = [text, legs.SOURCE.read_text(), SLOTS, NODES]
+    expected = answer_of_slurm(name, question, lambda: under_slurm(tmp_path / "stock", text))
+    assert found == tuple(expected), (text, exited.failure, await two_sites.printed(exited, "stderr"))
     assert widths

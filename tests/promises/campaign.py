@@ -42,7 +42,7 @@ def under_load(directory, seed, users, lab_trace, more_shapes=(), **options):
         stage.come_to_rest(stage.load.wind_down(), REST_WITHIN_S)
 
 
-def random_faults(directory, seed, faults, users=4, gap_s=1.5, **only):
+def random_faults(directory, seed, faults, users=4, gap_s=1.5, at_stake=(), **only):
     """Even seeds have short wall limits and a heavy job. One in four has a lone coordinator and a closed site."""
     luck, lab_trace = random.Random(seed), three_sites(wall_limit_s=600 if seed % 2 else 40)
     options = {"coordinators": 1, "outbound_only": ["marlin"]} if seed % 4 == 3 else {}
@@ -57,7 +57,22 @@ def random_faults(directory, seed, faults, users=4, gap_s=1.5, **only):
                 time.sleep(luck.expovariate(1 / gap_s))
                 # With more at once, nothing would run, and so nothing would be at stake.
                 wait_for(lambda: len(stage.lab.state().faults) < 3, 30.0, 0.25)
+        _preempt_until(stage, nemesis, at_stake)
     return Record(directory)
+
+
+def _preempt_until(stage, nemesis, at_stake):
+    """Until `tally` counts each of these. Random faults may happen to restore or move nothing."""
+
+    def has_all():
+        counts = tally(Record(stage.recorder.directory))
+        if not (is_enough := all(counts[name] for name in at_stake)):
+            stage.lab.heal()
+            nemesis.preempt()
+        return is_enough
+
+    if at_stake:
+        wait_for(has_all, REST_WITHIN_S, 8.0)
 
 
 def disk_faults(directory, seed, faults):
@@ -108,6 +123,7 @@ def drifting_faults(directory, seed, faults, users=3, gap_s=4.0):
         for strike in strikes * math.ceil(faults / len(strikes)):
             time.sleep(gap_s * luck.uniform(0.5, 1.5))
             strike()
+        _preempt_until(stage, nemesis, ["processes restored"])
         stage.come_to_rest(stage.load.wind_down(), REST_WITHIN_S)
     return Record(directory)
 

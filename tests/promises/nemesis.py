@@ -110,6 +110,10 @@ class Nemesis:
         wait_for(lambda: is_restored() or job not in self._open_jobs(), 120.0)
         return is_restored()
 
+    def preempt(self):
+        with contextlib.suppress(Refusal):  # no pilot is busy, or it has just ended
+            self._stage.recorder.add("struck", label=self._fault("preempt_pilot", pilot=self._busy_pilot()))
+
     def _while(self):
         """Within the lease, just past it, or past the patience too."""
         low, high = self._luck.choice([(0.1, 0.8), (0.1, 0.8), (0.8, 1.6), (1.8, 3.2)])

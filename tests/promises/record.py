@@ -7,6 +7,7 @@ from collections import defaultdict
 from types import SimpleNamespace
 
 from tests.promises.notes import Notes
+from tests.support.patience import Patience
 
 AGAIN = "-again"  # ends the name that a job has in the record if `rerun` made it
 
@@ -18,8 +19,8 @@ def now_s():
 
 def wait_for(condition, timeout_s, every_s=0.05):
     """Returns the condition's first true value, or its last false one."""
-    give_up_s = now_s() + timeout_s
-    while not (value := condition()) and now_s() < give_up_s:
+    patience = Patience(timeout_s)
+    while not (value := condition()) and not patience.is_over:
         time.sleep(every_s)
     return value
 

@@ -13,11 +13,12 @@ from tests.promises.workload import Shape
 
 
 def test_random_faults_under_load_break_no_promise(tmp_path):
-    record = campaign.random_faults(tmp_path, seed=1, faults=30, users=3)
+    at_stake = ["processes restored", "early launches", "cuts that mostly named earlier chunks"]
+    record = campaign.random_faults(tmp_path, seed=1, faults=30, users=3, at_stake=at_stake)
     assert judge(record) == []
     counts = campaign.tally(record)
-    assert counts["jobs completed"] > 5 and counts["processes restored"] and counts["checkpoint audited on disk"]
-    assert counts["early launches"] and counts["cuts that mostly named earlier chunks"]
+    assert counts["jobs completed"] > 5 and counts["checkpoint audited on disk"]
+    assert [name for name in at_stake if not counts[name]] == []
 
 
 def test_steered_jobs_keep_their_work_through_faults_under_a_quota(tmp_path):

@@ -149,6 +149,8 @@ class User:
             answer = await self.ask(request, list[JobStatus])
             if isinstance(answer, Refusal) and answer.code == "storage" and isinstance(request, api.Cancel):
                 return False
+            if isinstance(answer, Refusal) and self._world.removed.intersection(request.ids):
+                return True
             self._world.checker.saw(answer, known)
             return all(status.state in ENDED for status in answer) and not self._world.stormy
         return False

@@ -53,7 +53,7 @@ async def test_older_files_learn_of_a_server_that_another_site_has_added(stores)
 async def test_a_server_that_has_yet_to_hear_of_its_new_neighbour_gives_no_verdict(stores):
     old = with_one_server(stores.home.deployment, "b")
     root, _ = await write(stores.client("b"), "b", sizes=MANY)
-    for site, index in ("a", 0), ("a", 1), ("b", 0):
+    for site, index in ("b", 0), ("a", 0), ("a", 1):  # in this order, or b would tell a of the new server
         await restart_with(stores, old, site, index)
     admin = stores.closing(StoreAdmin(network_with(stores, old, "coordinator", "a"), 1, lambda: 0))
     async with asyncio.timeout(90):

@@ -24,6 +24,7 @@ def halo_job(directory, ranks, run_s, hold=None, **fields):
     shape = {"id": "halo", "run_s": run_s, "step_ms": 50, "state_bytes_per_rank": 1e5, "sent_bytes_per_rank_step": 4e3}
     command, steps = [sys.executable, "-S", "halo.py", json.dumps(shape)], round(run_s * 20)
     if hold:
+        hold.parent.mkdir(exist_ok=True)
         hold.touch()
         (directory / "held.py").write_text(HELD)
         command = [sys.executable, "-BS", "held.py", json.dumps(shape), str(hold)]

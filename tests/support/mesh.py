@@ -13,6 +13,7 @@ from collections import defaultdict
 from pathlib import Path
 from types import SimpleNamespace
 
+from tests.support.patience import Patience, patiently
 from towline.host.clock import now_s
 from towline.net.link import Link
 from towline.pilot.contracts import CannotCut, NodeContext, Stdio
@@ -45,9 +46,11 @@ def spec_of(ranks, *argv, env=None):
 
 
 async def until(condition):
-    async with asyncio.timeout(PATIENCE_S):
-        while not condition():
-            await asyncio.sleep(0.005)
+    patience = Patience(PATIENCE_S)
+    while not condition():
+        if patience.is_over:
+            raise TimeoutError
+        await asyncio.sleep(0.005)
 
 
 def _connected_pair():
@@ -231,7 +234,7 @@ class Mesh:
         return next(index for index, (_, ranks) in enumerate(self.layout) if rank in ranks)
 
     async def status(self, rank):
-        status = await asyncio.wait_for(self.rank_processes[self.node_of(rank)].wait(rank), PATIENCE_S)
+        status = await patiently(self.rank_processes[self.node_of(rank)].wait(rank), PATIENCE_S)
         await asyncio.sleep(0.02)  # its last output is still in a pipe
         return status
 

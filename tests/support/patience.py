@@ -1,5 +1,6 @@
 """Limits on waits that a busy machine does not use up."""
 
+import asyncio
 import time
 from pathlib import Path
 
@@ -30,3 +31,15 @@ class Patience:
         if (waited_s := self.waited_s) < self._limit_s:
             return False
         return waited_s - (stalled_s() - self._stalled_s) >= self._limit_s or waited_s >= MOST_STRETCH * self._limit_s
+
+
+async def patiently(work, limit_s):
+    """As `asyncio.wait_for`, with a limit that a busy machine stretches."""
+    patience, task = Patience(limit_s), asyncio.ensure_future(work)
+    try:
+        while not (await asyncio.wait([task], timeout=limit_s / 10))[0]:
+            if patience.is_over:
+                raise TimeoutError
+        return task.result()
+    finally:
+        task.cancel()

@@ -8,6 +8,7 @@ import sys
 
 import msgspec
 
+from tests.support.patience import Patience
 from towline.embedded import describe_local
 from towline.host.services import services
 from towline.host.tasks import Wakeup
@@ -160,7 +161,9 @@ class Rig:
         await Channel(link, Join | RenewNodeLease | NodeReports | Warned, handle).wait_closed()
 
     async def until(self, condition, patience_s=PATIENCE_S):
-        assert await self._changes.until(condition, patience_s), "it did not happen"
+        patience = Patience(patience_s)
+        while not await self._changes.until(condition, patience_s / 10):
+            assert not patience.is_over, "it did not happen"
 
     async def add_nodes(self, *sites):
         """One proxy for each name; a name may be repeated."""

@@ -29,10 +29,9 @@ from towline.protocol.providers import SlurmConfig
 
 PATH = f"{os.environ['PATH']}:/usr/sbin"
 KILL_WAIT_S, SLOTS = 5, 2
-needs_slurm = pytest.mark.skipif(
-    not all(shutil.which(tool, path=PATH) for tool in ("slurmctld", "slurmd", "sbatch", "munged")),
-    reason="needs Debian's slurmctld, slurmd, slurm-client and munge",
-)
+HAS_SLURM = all(shutil.which(tool, path=PATH) for tool in ("slurmctld", "slurmd", "sbatch", "munged"))
+WHAT_IS_NEEDED = "needs Debian's slurmctld, slurmd, slurm-client and munge"
+needs_slurm = pytest.mark.skipif(not HAS_SLURM, reason=WHAT_IS_NEEDED)
 _AS_NOBODY = [
     *("unshare", "--mount", "sh", "-c", 'mount -t tmpfs shm /dev/shm && exec "$@"', "sh"),
     *("unshare", "--user", "--map-user=nobody", "--map-group=nogroup"),

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 
 import pytest
 
@@ -25,9 +26,11 @@ def write_trace(path, link_bytes_s):
 
 def stored_bytes(home, site_name):
     total = 0
-    for path in home.rglob("chunks/**/*"):
-        with contextlib.suppress(FileNotFoundError):
-            total += path.stat().st_blocks * 512 * (site_name in str(path.relative_to(home)))
+    for chunks in (home / "sites" / site_name).glob("*/chunks"):
+        for folder, _, names in os.walk(chunks):
+            for name in names:
+                with contextlib.suppress(FileNotFoundError):
+                    total += os.stat(os.path.join(folder, name)).st_blocks * 512
     return total
 
 
@@ -36,19 +39,25 @@ def stored_bytes(home, site_name):
 def test_the_job_ends_rightly_and_restores_from_a_checkpoint_after_the_upgrade(commit, old, new, hurry, tmp_path):
     with contextlib.ExitStack() as stack:
         stack.callback(labs.down, new.home)
-        old("lab", "up", write_trace(tmp_path / "trace.json", 2e6), "--shared", hurry.parent)
+        old("lab", "up", write_trace(tmp_path / "trace.json", 1e6), "--shared", hurry.parent)
         options = ["--site", "kestrel", "--env", f"HURRY={hurry}", "--checkpoint-every", "2s"]
         job = Job(old, tmp_path / "in", 1, ["sh", "-c", SCRIPT], *options)
         wait_until(lambda: stored_bytes(new.home, "kestrel") > 200 << 20, 200, "a cut of the whole state")
         begun_bytes = stored_bytes(new.home, "marlin")
         wait_until(lambda: stored_bytes(new.home, "marlin") > begun_bytes + (8 << 20), 200, "a part of its copy")
+        epochs = len(job.status(old)["incarnations"])
         old("lab", "down"), uninstall(old)
         assert stored_bytes(new.home, "marlin") < 200 << 20
 
         new("lab", "up", write_trace(tmp_path / "trace.json", 400e6), "--shared", hurry.parent)
         lab = DrivenLab(new.home)
         stack.callback(lambda: print(lab.logs()))
-        wait_until(lambda: "HOLD" in new("logs", job.id, "--stderr").stdout and lab.busy(), 200, "the job's ranks")
+
+        def runs_again():
+            status = job.status(new)
+            return len(status["incarnations"]) > epochs and status["state"] == "running" and lab.busy()
+
+        wait_until(lambda: runs_again() and "HOLD" in new("logs", job.id, "--stderr").stdout, 200, "the job's ranks")
         new("checkpoint", job.id)
         epochs = len(job.status(new)["incarnations"])
         for pilot in lab.busy():

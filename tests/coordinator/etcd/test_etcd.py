@@ -180,9 +180,21 @@ async def test_a_replica_that_has_moved_joins_and_stays_while_the_others_have_th
         assert await cluster.insist("load") == {"key": "kept"}
 
 
+def database_of(cluster, index):
+    return cluster.disk(index) / "etcd/member/member/snap/db"
+
+
+async def until_in_databases(cluster, text):
+    """etcd writes its database some time after its log, and only then the page that points to what is new."""
+    async with asyncio.timeout(90):
+        while not all(text in database_of(cluster, index).read_bytes() for index in range(3)):
+            await asyncio.sleep(0.05)
+    await asyncio.sleep(1)
+
+
 def flip_in_database(cluster, index, text):
     """In the member's database, which has no checksums of its own."""
-    with (cluster.disk(index) / "etcd/member/member/snap/db").open("r+b") as file:
+    with database_of(cluster, index).open("r+b") as file:
         places = [match.start() for match in re.finditer(text, file.read())]
         assert places
         for place in places:
@@ -193,7 +205,7 @@ def flip_in_database(cluster, index, text):
 @pytest.mark.parametrize("victim", range(3))
 async def test_a_replica_with_a_flipped_bit_never_founds_the_cluster(cluster, victim):
     await cluster.insist("commit", changes={"output": "true hash"})
-    await asyncio.sleep(1)  # etcd writes its database some time after its log
+    await until_in_databases(cluster, b"true hash")
     await cluster.kill(0, 1, 2)
     flip_in_database(cluster, victim, b"true hash")
     await cluster.start(0, 1, 2)
@@ -223,7 +235,7 @@ async def test_a_joiner_whose_quorum_is_lost_takes_part_in_the_cold_start(cluste
 
 async def test_a_running_member_with_a_flipped_bit_passes_it_to_nobody(cluster):
     await cluster.insist("commit", changes={"output": "true hash"})
-    await asyncio.sleep(1)
+    await until_in_databases(cluster, b"true hash")
     leader = await cluster.settled()
     flip_in_database(cluster, leader, b"true hash")
     for index in [*({0, 1, 2} - {leader}), leader]:
