@@ -8,6 +8,7 @@ import pytest
 
 from tests.support.mesh import Mesh, spec_of, until
 from towline.host.clock import now_s
+from towline.pilot.fabric import part
 
 ONE_NODE = [("a", [0, 1, 2, 3])]
 ONE_SITE = [("a", [0, 2]), ("a", [1, 3])]
@@ -132,6 +133,18 @@ async def test_credits_do_not_deadlock_programs_that_work_under_mpich(tmp_path, 
 @pytest.mark.parametrize(("count", "how"), [(20_000, "waits"), (900, "probes"), (640, "chats"), (900, "isend")])
 async def test_a_flood_that_the_program_needs_buffered_is_buffered(tmp_path, programs, count, how):
     async with Mesh(tmp_path, spec_of(4, programs / "cases", "hoard", count, how), TWO_SITES) as mesh:
+        await mesh.finish()
+
+
+async def test_bursts_from_many_senders_are_buffered_with_no_wait_for_relief(tmp_path, programs, monkeypatch):
+    def without_relief(ranks, usual=part._limits):
+        limits = usual(ranks)
+        limits.stuck_ns = 10**15
+        return limits
+
+    monkeypatch.setattr(part, "_limits", without_relief)
+    layout = [("a", [0]), ("b", [1, 2, 3, 4, 5, 6])]
+    async with Mesh(tmp_path, spec_of(7, programs / "cases", "burst", 220), layout) as mesh:
         await mesh.finish()
 
 

@@ -67,6 +67,8 @@ extern struct peer {
     int next_busy;
     int64_t spent, bulk_spent; /* what this process has sent to the peer, less the credit that has come back */
     int64_t widening, owed, bulk_owed; /* the first is by how much the peer's window has grown */
+    int64_t burst_bytes; /* how much more of its offers the widenings so far would have let through */
+    bool is_in_burst; /* it has sent only offers since the last widening, so that has yet to reach it */
     int64_t unmatched, small_offers; /* counts of the peer's messages that wait here */
     int64_t fewest_unmatched, held_ns; /* kept while the peer has small offers waiting */
     struct queue unconfirmed_writes; /* ours, oldest first */

@@ -64,6 +64,7 @@ static void match(struct op *message, const struct op *receive) {
     peer->unmatched--;
     if (message->kind == EAGER) owe(message->peer, &peer->owed, message->size + OVERHEAD_BYTES);
     if (message->kind == UNTAGGED) owe(message->peer, &peer->bulk_owed, message->size + OVERHEAD_BYTES);
+    if (message->has_borrowed_room) limits.growth_bytes += message->size + OVERHEAD_BYTES;
     if (message->kind == OFFER) ask_for(message);
     complete_if_whole(message);
 }
@@ -77,6 +78,7 @@ static bool widen_window(int index, int64_t message_bytes) {
     if (window_of(peer) + more < message_bytes) more = 0; /* it would never fit */
     limits.growth_bytes -= more;
     peer->widening += more;
+    peer->burst_bytes += more;
     peer->owes_now |= peer->owed + more > 0;
     owe(index, &peer->owed, more);
     return more > 0;
@@ -85,6 +87,23 @@ static bool widen_window(int index, int64_t message_bytes) {
 static void buffer_offer(struct op *message) {
     op_own_buffer(message);
     ask_for(message);
+}
+
+/* Returns whether the offer may be buffered. A burst is on its way before the first widening reaches its sender, so one
+ * widening serves as many of its offers as it would have let through. Those borrow their memory from further growth. */
+static bool make_room_for(struct op *offer) {
+    struct peer *peer = &peers[offer->peer];
+    int64_t cost = offer->size + OVERHEAD_BYTES;
+    bool is_covered = is_small_offer(offer) && cost <= MIN(peer->burst_bytes, limits.growth_bytes);
+    if (!(is_covered && peer->is_in_burst) && widen_window(offer->peer, offer->size)) {
+        peer->is_in_burst = true;
+        return is_small_offer(offer);
+    }
+    if (!is_covered) return false;
+    peer->burst_bytes -= cost;
+    limits.growth_bytes -= cost;
+    offer->has_borrowed_room = true;
+    return true;
 }
 
 /* Returns how many of the bytes are left. */
@@ -189,7 +208,8 @@ static struct op *message_begins(int index, const struct frame *frame) {
     message->blocks_sender = frame->blocks_sender;
     peers[index].unmatched++;
     count_offer(message, 1);
-    bool widened = frame->kind == OFFER && !frame->is_lent && widen_window(index, frame->size);
+    if (frame->kind == EAGER) peers[index].is_in_burst = false;
+    bool has_room = frame->kind == OFFER && !frame->is_lent && make_room_for(message);
     struct queue *receives = posted_like(message);
     for (struct op **at = &receives->head; *at; at = &(*at)->next) {
         if (!matches(*at, message)) continue;
@@ -200,7 +220,7 @@ static struct op *message_begins(int index, const struct frame *frame) {
     }
     if (frame->kind != OFFER)
         op_own_buffer(message);
-    else if (widened && is_small_offer(message))
+    else if (has_room)
         buffer_offer(message);
     push(unexpected_like(message), message);
     return message;

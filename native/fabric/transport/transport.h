@@ -16,6 +16,7 @@ struct op {
     int peer;
     int kind, error;
     bool owns_buffer, matched, blocks_sender;
+    bool has_borrowed_room; /* from `limits.growth_bytes`, until it is matched */
     size_t moved;
     uint64_t ticket; /* the op at the other end */
     char *lent_at; /* where its sender keeps the bytes, if they may be read from there */

@@ -81,6 +81,21 @@ static void hoard(int count, const char *how) {
     MPI_Barrier(WORLD);
 }
 
+/* burst COUNT: all others start that many small sends to rank 0, which receives them only once they have all completed. */
+static void burst(int count) {
+    enum { WORDS = 2048 };
+    int(*fields)[WORDS] = calloc(count, sizeof *fields);
+    MPI_Request requests[count];
+    for (int i = 0; me && i < count; i++)
+        fields[i][WORDS - 1] = i, MPI_Isend(fields[i], WORDS, MPI_INT, 0, 0, WORLD, &requests[i]);
+    for (int i = 0; me && i < count; i++) MPI_Wait(&requests[i], IGNORE);
+    MPI_Barrier(WORLD);
+    for (int i = 0; !me && i < count * (ranks - 1); i++) {
+        MPI_Recv(fields, WORDS, MPI_INT, 1 + i / count, 0, WORLD, IGNORE);
+        CHECK(fields[0][WORDS - 1] == i % count);
+    }
+}
+
 /* Rank 0 makes no MPI call until $STOP exists, while the others send until they are blocked. */
 static void deaf(void) {
     static int message[1000];
@@ -156,6 +171,7 @@ int main(int argc, char **argv) {
     if (IS("overtake")) overtake();
     if (IS("unsafe")) unsafe(atoi(argv[2]));
     if (IS("hoard")) hoard(atoi(argv[2]), argv[3]);
+    if (IS("burst")) burst(atoi(argv[2]));
     if (IS("deaf")) deaf();
     if (IS("threads")) threads();
     if (IS("sums")) sums();
