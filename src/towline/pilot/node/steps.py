@@ -2,7 +2,6 @@
 
 import asyncio
 import dataclasses
-import gc
 import signal
 from collections.abc import Callable, Coroutine, Mapping, Sequence
 from dataclasses import dataclass
@@ -10,6 +9,7 @@ from typing import Any
 
 import msgspec
 
+from towline.host.heap import collect_soon
 from towline.host.tasks import Tasks, together
 from towline.pilot.contracts import NodeContext, Part
 from towline.pilot.fabric import addresses
@@ -26,8 +26,6 @@ from towline.protocol.base import Digest, Refusal
 from towline.protocol.gang import Failure, StepState
 from towline.protocol.spawned import is_spawned
 from towline.protocol.steps import BEFORE, Step, planned_steps
-
-_WAITING_PER_COLLECTION = 64
 
 
 def fabric_part(step: Step) -> str:
@@ -68,7 +66,6 @@ class NodeSteps:
         self._watchers = Tasks(around.crash)
         self._ended_traffic = Traffic()
         self._is_ending = False
-        self._uncollected = 0  # ended steps
         addresses.write(context)
         for step in planned_steps(context.launch.spec):
             self._add(step, {})
@@ -181,15 +178,9 @@ class NodeSteps:
         self._around.publish(self._states)
 
     async def _close_and_free(self, fabric: Fabric) -> None:
-        """Cycles of references keep an ended step's shared memory mapped, and a proxy seldom collects those unasked.
-
-        A collection also visits all that is kept for the steps that wait, so it comes less often if those are many.
-        """
+        """Cycles of references keep an ended step's shared memory mapped, and a proxy seldom collects those unasked."""
         await fabric.close()
-        self._uncollected += 1
-        if self._uncollected * _WAITING_PER_COLLECTION > (self.table.launchers.waiting if self.table.launchers else 0):
-            self._uncollected = 0
-            asyncio.get_running_loop().call_soon(gc.collect)
+        collect_soon()
 
     def _update(self, each: NodeStep, **changed: Any) -> None:
         state = msgspec.structs.replace(self._states.get(each.step.number, StepState()), **changed)
