@@ -14,8 +14,8 @@ from towline.host.tasks import watched
 from towline.pilot.fence import NoFence
 from towline.pilot.node.part_makers import PartMakers
 from towline.pilot.node.peer_connections import PeerConnections
-from towline.pilot.node.prefetch import RestorePrefetch
 from towline.pilot.node.resources import NodeResources
+from towline.pilot.node.sharing import SharedChunks
 from towline.pilot.node.watch.health import Health
 from towline.pilot.proxy.proxy import Proxy
 from towline.protocol.base import Digest, Endpoint
@@ -87,13 +87,13 @@ class Node:
         network = Network(self._world, self.host, Identity("proxy", "node", self.host.site))
         store, path = StoreClient(network), network.home.path
         self._store = store
-        prefetch = RestorePrefetch(store, 1 << 30)
-        peer_connections = PeerConnections(network, prefetch.serve)
+        peer_connections = PeerConnections(network)
+        shared = SharedChunks(store, 1 << 30, peer_connections)
         health = Health(self.machine, store, network.deployment.timing)
         watched(asyncio.create_task(health.watch()))
         await health.checked()
         node_resources = NodeResources(
-            network.home, self.info.slots, [path, path], peer_connections, store, prefetch, health, _MAKERS
+            network.home, self.info.slots, 1 << 30, [path, path], peer_connections, store, shared, health, _MAKERS
         )
         self._proxy = Proxy(network, node_resources, self.pilot, self.index, self.host.now_s)
         network.serve(self.info.endpoint.address, self._proxy.answer)

@@ -1,6 +1,14 @@
+import math
+
 import pytest
 
 from tests.support.stores import Stores
+
+
+@pytest.fixture(autouse=True)
+def no_repeats(monkeypatch):
+    """On a busy machine a write may be late, and so be stored twice. Many tests here count files or bytes."""
+    monkeypatch.setattr("towline.store.streams._LEAST_LATE_S", math.inf)
 
 
 @pytest.fixture

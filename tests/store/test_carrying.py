@@ -13,6 +13,7 @@ from towline.protocol.deployment import LinkConfig
 from towline.protocol.jobs import Stored
 from towline.protocol.transfers import Urgency
 from towline.store import carrying, pack
+from towline.store.locating import locate
 
 SIZES = [1 << 20] * 100
 
@@ -109,6 +110,6 @@ async def test_the_servers_finish_what_a_node_does_not(stores, monkeypatch, tmp_
 
 async def test_a_node_asks_no_server_for_the_bytes_of_a_chunk_that_it_can_read(stores):
     client, before = stores.client("a"), disk_bytes(stores, "a")[0]
-    assert set(await client.at_own_site(list(stores.chunks))) == stores.chunks.keys()
+    assert (await locate(client._fleet, "a", list(stores.chunks))).keys() == stores.chunks.keys()
     await assert_readable(client, stores.chunks)
     assert disk_bytes(stores, "a")[0] - before < 2 * SIZES[0]

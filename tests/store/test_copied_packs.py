@@ -82,16 +82,11 @@ async def test_a_source_that_cannot_read_its_disk_is_not_taken_to_have_lost_the_
         await assert_readable(stores.client("b"), chunks)
 
 
-async def test_messages_that_wait_for_a_server_share_requests_and_files(pair):
+async def test_the_messages_of_one_request_share_a_file(pair):
     client = pair.client("a")
-    writer, chunks = client.writer("a", CUT), {}
-    assert await client.all_answer("a")
-    pair.pause("a", 0)
-    for data in map(os.urandom, [3_000_001, 900] * 22):
-        chunks[await writer.put(data)] = data
-    pair.pause("a", 0, paused=False)
-    await writer.sync()
-    assert len(pair.blobs("a")) <= 3 + 3
+    chunks = {digest_of(data): data for data in map(os.urandom, [3_000_001, 900] * 8)}
+    await client.writer("a", CUT)._put_at(client._fleet.servers("a")[0], chunks)
+    assert len(pair.blobs("a")) == 1
     await assert_readable(client, chunks)
 
 

@@ -76,7 +76,8 @@ async def test_a_root_may_span_sites_and_have_a_huge_manifest(stores):
     await assert_readable(stores.client("a"), chunks)
 
 
-async def test_a_buffer_may_be_reused_and_what_the_site_has_is_not_stored_again(site):
+async def test_a_buffer_may_be_reused_and_what_the_site_has_is_not_stored_again(site, monkeypatch):
+    monkeypatch.setattr("towline.store.remote.Server.promptly", lambda server, call, *_: call)  # for a busy machine
     admin, buffer = site.admin(), bytearray(1 << 20)
     versions = [os.urandom(len(buffer)) for _ in range(40)]
     for _ in range(2):

@@ -9,11 +9,12 @@ from tests.store.steps import assert_readable, failure, keeping, write
 from tests.support.stores import Stores
 from towline.protocol.deployment import StoreConfig
 from towline.protocol.jobs import Stored
+from towline.protocol.store import Hold
 from towline.store.admin import StoreAdmin
 from towline.store.api import digest_of
 from towline.store.client import StoreClient
 
-MANY = [1000] * 40  # so that each server gets some
+UPLOAD, MANY = Hold.of_upload("inputs"), [1000] * 40  # so that each server gets some
 NOWHERE = digest_of(b"never stored")
 
 
@@ -40,7 +41,7 @@ async def test_older_files_learn_of_a_server_that_another_site_has_added(stores)
     old = with_one_server(stores.home.deployment, "b")
     for index in (0, 1):
         await restart_with(stores, old, "a", index)
-    root, chunks = await write(stores.client("b"), "b", sizes=MANY)
+    root, chunks = await write(stores.client("b"), "b", UPLOAD, MANY)
     await assert_readable(stores.closing(StoreClient(network_with(stores, old, "admin"))), chunks)
     admin = stores.closing(StoreAdmin(network_with(stores, old, "coordinator", "a"), 1, lambda: 0))
     await admin.make_durable(root, "a", ["b"])
@@ -52,7 +53,7 @@ async def test_older_files_learn_of_a_server_that_another_site_has_added(stores)
 
 async def test_a_server_that_has_yet_to_hear_of_its_new_neighbour_gives_no_verdict(stores):
     old = with_one_server(stores.home.deployment, "b")
-    root, _ = await write(stores.client("b"), "b", sizes=MANY)
+    root, _ = await write(stores.client("b"), "b", UPLOAD, MANY)
     for site, index in ("b", 0), ("a", 0), ("a", 1):  # in this order, or b would tell a of the new server
         await restart_with(stores, old, site, index)
     admin = stores.closing(StoreAdmin(network_with(stores, old, "coordinator", "a"), 1, lambda: 0))

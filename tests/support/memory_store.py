@@ -23,7 +23,7 @@ class MemoryStore:
         self.put_bytes += len(data)
         return digest
 
-    async def put_some(self, chunks, threads):
+    async def put_some(self, chunks, threads, rank=0):
         data = await asyncio.get_running_loop().run_in_executor(threads, next, chunks, None)
         return [] if data is None else [(await self.put(data), len(data))]
 

@@ -29,7 +29,7 @@ from towline.protocol.base import Digest
 from towline.protocol.gang_tree import GangTree
 from towline.protocol.looks import Look
 from towline.protocol.orders import Launch
-from towline.store.api import Reader, Writer
+from towline.store.api import Data, Reader, Writer
 
 STDOUT_MODE = 0o620  # of a rank's pipe. Processes tell it from others by that: native/fabric/openmpi/pmix.c
 
@@ -58,6 +58,18 @@ class Peers(Protocol):
     def stop_listening(self, purpose: str) -> None: ...
 
 
+class Pages(Protocol):
+    """Gives a restore the chunks of its processes' memory."""
+
+    def expect_only(self, chunks: Sequence[Sequence[Digest]]) -> None:
+        """Names all of them, by process, each in the order of their use."""
+
+    async def wait_for(self, chunk: Digest) -> None:
+        """Returns once `get` would not have to wait for a copy to this site."""
+
+    async def get(self, chunk: Digest) -> Data: ...
+
+
 @dataclass(frozen=True)
 class NodeContext:
     """One incarnation on one node."""
@@ -75,6 +87,7 @@ class NodeContext:
     fail: Callable[[str], None]  # the program did something that Towline cannot run rightly: fail the job
     break_off: Callable[[str], None]  # this incarnation cannot go on, through no fault of the program
     software_reader: Reader | None = None  # unlike `reader`, it never waits for a checkpoint's copy to bring a chunk
+    pages: Pages | None = None  # without it, a restore gets them from `reader`
     fence: NoFence = field(default_factory=NoFence)  # whatever a path of the job's leads to is reached through it
     avoid_site: Callable[[str], None] | None = None  # this site cannot run the job, so it goes on at another
     note: Callable[[str], None] = lambda text: None  # for the job's history: its result may differ from a plain run's

@@ -13,9 +13,10 @@ from typing import Literal
 
 import msgspec
 
-from towline.protocol.base import Digest, Endpoint, Incarnation, Message, Record
+from towline.protocol.base import Digest, Incarnation, Message, Record
 from towline.protocol.causes import Failure as Failure
 from towline.protocol.delivery import NodeRequest as AboutDelivery
+from towline.protocol.orders import Assignment
 from towline.protocol.progress import PrintedLine
 from towline.protocol.snapshot import Follow
 from towline.protocol.stacks import GetStacks
@@ -27,7 +28,7 @@ LASTING = "lasting"
 NO_ROOM = "no_room"
 STORE_FAILED = "store_failed"
 PURPOSE = "lead"
-PREFETCH_PURPOSE = "heir"  # the one purpose for which a proxy outside the incarnation is called
+PREFETCH_PURPOSE, CHUNKS_PURPOSE = "heir", "chunks"  # the two for which a proxy outside the incarnation is called
 
 
 class Greeting(Record):
@@ -319,7 +320,7 @@ class Store(Message):
     attempt: int
     cut: int
     copy_to: list[str]
-    next_nodes: list[Endpoint] = []
+    next_nodes: list[Assignment] = []
     urgency: Urgency = Urgency.PERIODIC
     priority: Priority = Priority()
     confirm_at: list[str] = []  # if given, it is refused unless these sites still hold what it names of earlier cuts
@@ -332,10 +333,22 @@ class Weigh(Message):
 
 
 class Coming(Message):
-    """From a node to the one that its ranks are moving to: this chunk is being written at that site."""
+    """From a node to one that its ranks are moving to: these chunks of their memory are being written."""
+
+    chunks: list[Digest]
+
+
+class PassChunk(Message):
+    """To any node of the site. -> None, after each `ChunkPiece` that it can give. See `pilot/node/sharing.py`."""
 
     chunk: Digest
-    site: str
+
+
+class ChunkPiece(Message):
+    """The next bytes of that chunk."""
+
+    chunk: Digest
+    data: bytes
 
 
 class NodeStored(Record):

@@ -98,8 +98,7 @@ class TakeCut(Message):
     copy_to: list[str] = []  # the sites that will be asked to hold it, so that copying can start early
     stay_parked: bool = False  # for a move: the ranks stay still until Stop or Unpark
     whole: bool = False  # an earlier cut is stuck or lost, so put every chunk again
-    # For a move: the proxy that each node's ranks are to go to.
-    next_nodes: list[Endpoint] = []
+    next_nodes: list[Assignment] = []  # for a move: where the ranks are to go
     urgency: Urgency = Urgency.PERIODIC
     priority: Priority = Priority()
     head_start_s: float = 0.0  # for a move: the ranks first run on for so long, while their present state is copied

@@ -156,6 +156,20 @@ class Get(Message):
     in_parts: bool = False  # all are sent, in as many messages as they need, ahead of the reply
 
 
+class Locate(Message):
+    """-> dict[Digest, tuple[int, int]]: for each that the site holds, a server's index and the size. It is a hint."""
+
+    digests: Digests
+    wait_s: Annotated[float, msgspec.Meta(ge=0, le=10)] = 0.0  # for so long, it waits until the site has any of them
+
+
+class JoinChains(Message):
+    """-> dict[Digest, str]: the address of the node to get each from, if any. See `store/server/reader_chains.py`."""
+
+    digests: Digests
+    address: Annotated[str, msgspec.Meta(max_length=512)]  # at which the caller passes them on
+
+
 class FindBlobs(Message):
     """-> dict[Digest, tuple[str, int]]: names in the server's `chunks` directory, and sizes, for a node to read.
 
@@ -437,7 +451,7 @@ class GetUsage(Message):
 Request = (
     Claim | Put | Get | GetThrough | Pull | Offer | WarmUp | Reserve | GetHashAges | GetNames | ListKeys | GiveUp
     | FindBlobs | OpenPacks | HandOver | DropPack | WatchTurn | LeaveReport | Deliver | ListDelivered | ReadInPlace
-    | Carry | Carried
+    | Carry | Carried | Locate | JoinChains
     | CompareTallies | Steer
     | MakeDurable | CheckRoot | BeginCollection | MarkRoots | CheckRoots | Sweep | NoteHalt | GetUsage | MirrorRequest
     | SurveyDataset | ListDataset | ReadDataset | StoreDatasetFiles

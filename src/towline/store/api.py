@@ -8,7 +8,7 @@ A cut may name a chunk or manifest without putting it again if the job's inputs 
 reach it, or if an earlier cut put it, a `sync` after that returned, and every cut since then has named it.
 """
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Executor
 from typing import Literal, Protocol
 
@@ -20,6 +20,8 @@ MAX_CHUNK_BYTES = 4 << 20
 DATASET_MARK = "@"
 
 Data = bytes | bytearray | memoryview
+# Gets a chunk from another node, or else by the call that it is given.
+Share = Callable[[Digest, Callable[[], Awaitable[Data]]], Awaitable[Data]]
 ErrorCode = Literal[
     "unreachable", "full", "lost", "invalid", "denied", "fenced", "behind", "newer", "too_large", "moved"
 ]
@@ -63,11 +65,11 @@ class Writer(Protocol):
     async def put(self, data: Data) -> Digest:
         """Returns once `data` may be reused, which may be before it is stored. Waits when too much is in flight."""
 
-    async def put_some(self, chunks: Iterator[Data], threads: Executor) -> list[tuple[Digest, int]]:
+    async def put_some(self, chunks: Iterator[Data], threads: Executor, rank: int = 0) -> list[tuple[Digest, int]]:
         """Puts the next one or more of `chunks`, and gives their digests and sizes; none once they have run out.
 
         `chunks` may block, and is advanced in one of `threads`. Where that thread can also write them, this costs far
-        less than a `put` for each.
+        less than a `put` for each. They are of the memory of `rank`, so the store is not asked whether it has them.
         """
 
     async def put_manifest(

@@ -8,7 +8,7 @@ import asyncio
 import functools
 import logging
 import secrets
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 from pathlib import Path
 
 from towline.host.tasks import Tasks, Wakeup, together
@@ -119,7 +119,8 @@ class Cargo:
     """The chunks that one node awaits from a copy. It is only a cache: the restore finds some of them here."""
 
     def __init__(self, fleet: Fleet, most_bytes: int) -> None:
-        self._fleet, self._room_bytes = fleet, most_bytes
+        self._fleet, self._most_bytes = fleet, most_bytes
+        self.size_bytes = 0
         self._kept: Chunks = {}
         self._unsaid: list[Digest] = []
         self._errands: dict[Server, _Errands] = {}
@@ -128,7 +129,7 @@ class Cargo:
 
     @property
     def is_full(self) -> bool:
-        return self._room_bytes <= 0
+        return self.size_bytes >= self._most_bytes
 
     def __contains__(self, digest: Digest) -> bool:
         return digest in self._kept
@@ -147,14 +148,23 @@ class Cargo:
 
     def keep(self, chunks: Chunks) -> None:
         for digest, data in () if self._has_stopped else chunks.items():
-            if (self.on_arrival(digest) or not self.is_full) and digest not in self._kept:
-                self._kept[digest] = data
-                self._room_bytes -= held_bytes(data)
+            if self.on_arrival(digest) or not self.is_full:
+                self.add(digest, data)
+
+    def add(self, digest: Digest, data: Data) -> None:
+        """Whether or not there is room."""
+        if digest not in self._kept:
+            self._kept[digest] = data
+            self.size_bytes += held_bytes(data)
+
+    def keep_only(self, digests: Container[Digest]) -> None:
+        for digest in [digest for digest in self._kept if digest not in digests]:
+            self.take(digest)
 
     def take(self, digest: Digest) -> Data | None:
         """Gives each chunk once, and frees it."""
         if (data := self._kept.pop(digest, None)) is not None:
-            self._room_bytes += held_bytes(data)
+            self.size_bytes -= held_bytes(data)
         return data
 
     def stop(self) -> None:
@@ -165,4 +175,4 @@ class Cargo:
 
     def empty(self) -> None:
         """Keeps nothing from now on. It still finishes its packs, or they would have to be fetched again."""
-        self._kept, self._room_bytes = {}, 0
+        self._kept, self.size_bytes, self._most_bytes = {}, 0, 0

@@ -11,6 +11,7 @@ from towline.protocol.base import Digest
 from towline.protocol.store import FindBlobs
 from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError
 from towline.store.fleet import Fleet
+from towline.store.locating import holders_of
 from towline.store.pack import place_in_name, read_range
 from towline.store.pool import hash_once
 from towline.store.remote import Server
@@ -47,7 +48,7 @@ class DirectReads:
             self._look_ups.update(dict.fromkeys(batch, _LookUp(batch) if len(digests) >= _LEAST_CHUNKS else None))
 
     async def get(self, digest: Digest) -> Data | None:
-        if not (look_up := self._look_ups.get(digest, _LookUp([digest]))):
+        if not (look_up := self._look_ups.get(digest, _LookUp([digest]))) or not await self.is_possible():
             return None
         look_up.task = look_up.task or self._fleet.background.start(self._find(look_up.digests))
         found = await asyncio.shield(look_up.task)
@@ -61,15 +62,23 @@ class DirectReads:
 
     async def _find(self, digests: Sequence[Digest]) -> _Found:
         found: _Found = {}
+        site = self._fleet.network.identity.site
 
         async def ask(server: Server) -> None:
             with contextlib.suppress(StoreError):
                 if not server.is_suspect() and (top := await self._fleet.shared_directory(server)):
-                    asking = server.call(FindBlobs(digests=list(digests)), dict[Digest, tuple[str, int]])
+                    asking = server.call(FindBlobs(digests=shares[server]), dict[Digest, tuple[str, int]])
                     for digest, (blob, size_bytes) in (await server.promptly(asking)).items():
                         if 0 <= size_bytes <= MAX_CHUNK_BYTES:
                             found[digest] = top, blob, size_bytes
 
-        servers = self._fleet.servers(self._fleet.network.identity.site)
-        await for_each(servers, ask, len(servers))
+        shares = await holders_of(self._fleet, site, digests)
+        await for_each(shares, ask, len(shares))
         return found
+
+    async def is_possible(self) -> bool:
+        """Whether this node shares a file system with any of its site's servers."""
+        for server in self._fleet.servers(self._fleet.network.identity.site):
+            if await self._fleet.shared_directory(server):
+                return True
+        return False

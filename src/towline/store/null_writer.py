@@ -15,7 +15,7 @@ class NullWriter:
         is_large = memoryview(data).nbytes >= BULK_BYTES
         return await asyncio.to_thread(digest_of, data) if is_large else digest_of(data)
 
-    async def put_some(self, chunks: Iterator[Data], threads: Executor) -> list[tuple[Digest, int]]:
+    async def put_some(self, chunks: Iterator[Data], threads: Executor, rank: int = 0) -> list[tuple[Digest, int]]:
         data = await asyncio.get_running_loop().run_in_executor(threads, next, chunks, None)
         return [] if data is None else [(await self.put(data), memoryview(data).nbytes)]
 

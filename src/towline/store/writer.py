@@ -1,7 +1,7 @@
 """Writes to one site: chunks are hashed, gathered into messages, and stored in the background.
 
-A node that shares a file system with its site's store writes a cut there as packs. All else goes through the servers.
-While all of those are hung, a cut goes to other sites.
+A node that shares a file system with its site's store writes a cut there as packs. Any other sends it to a few of the
+servers (`streams.py`). While all of those are hung, a cut goes to other sites. An upload is spread by hash.
 """
 
 import asyncio
@@ -21,18 +21,20 @@ from towline.protocol.transfers import Priority, Urgency
 from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError, digest_of
 from towline.store.fleet import Fleet, worst
 from towline.store.hangs import SURELY_HUNG_S, or_elsewhere, unless_hung
-from towline.store.joining import Joiner
+from towline.store.locating import holders_of
 from towline.store.manifest import save_manifest
 from towline.store.pack_writer import PackWriter
 from towline.store.pool import borrow, finish, finished_digest
 from towline.store.remote import Server
-from towline.store.wire import MAX_CHUNKS, Chunks, fit_messages
+from towline.store.streams import Streams
+from towline.store.wire import MAX_CHUNKS, Chunks
 
 LEAST_PACKED_BYTES = 1 << 20  # a smaller cut is stored sooner by one commit of a server's index
 _MESSAGES_IN_FLIGHT = 32  # each waits for several flushes of a disk
 _HASHED_IN_THREAD_BYTES = 128 << 10
 _SLICE_BYTES = 512 << 10
 _REMEMBERED_DIGESTS = 1 << 16
+_LEAST_SOUGHT_BYTES = 32 << 10  # less is written sooner than the site could be asked whether it has it
 
 
 def _copy_and_hash(data: memoryview) -> tuple[Digest, Data]:
@@ -60,8 +62,8 @@ class SiteWriter:
         urgency: Urgency,
         priority: Priority = Priority(),
     ) -> None:
-        self._priority, self._began_s = priority, now_s()
         self._fleet, self._site, self._hold, self._urgency = fleet, site, hold, urgency
+        self._priority, self._began_s = priority, now_s()
         self._copy_to = [other for other in copy_to[: fleet.network.deployment.copies] if other != site]
         self._preferred = copy_to
         self.other_sites: set[str] = set()  # those that have taken parts of a cut because this site was hung
@@ -73,8 +75,8 @@ class SiteWriter:
         self._sending: set[asyncio.Future[None]] = set()
         self._failure: StoreError | None = None
         is_own_cut = hold.epoch > 0 and (fleet.network.identity.role, fleet.network.identity.site) == ("proxy", site)
-        self._is_own_cut = is_own_cut
-        self._joiners: dict[Server, Joiner[Chunks, None]] = {}
+        self._streams = Streams(fleet, site, self._put_at) if is_own_cut else None
+        self._surely_new: set[Digest] = set()  # of the chunks that have yet to be sent
         # A pack is written without a look at what the site has, so each try would store the output once more.
         self._is_repeat = hold.cut >= FINAL_CUT_AGAIN
         is_packed = is_own_cut and not self._is_repeat
@@ -83,6 +85,9 @@ class SiteWriter:
         )
 
     async def put(self, data: Data) -> Digest:
+        return await self._put(data, is_surely_new=False)
+
+    async def _put(self, data: Data, *, is_surely_new: bool) -> Digest:
         view = memoryview(data).cast("B")
         if len(view) > MAX_CHUNK_BYTES:
             raise StoreError(f"a chunk of {len(view):,} bytes is over the limit of {MAX_CHUNK_BYTES:,}", "invalid")
@@ -96,13 +101,15 @@ class SiteWriter:
             if self._gathered_bytes + len(copy) > MAX_CHUNK_BYTES:
                 self._dispatch()
             self._gathered[digest] = copy
+            if is_surely_new:
+                self._surely_new.add(digest)
             self._gathered_bytes += len(copy)
             if len(self._gathered) == MAX_CHUNKS or self._gathered_bytes > MAX_CHUNK_BYTES // 2:
                 self._dispatch()
                 await asyncio.sleep(0)
         return digest
 
-    async def put_some(self, chunks: Iterator[Data], threads: Executor) -> list[tuple[Digest, int]]:
+    async def put_some(self, chunks: Iterator[Data], threads: Executor, rank: int = 0) -> list[tuple[Digest, int]]:
         self._raise_failure()
         if self._packs and self._packs.is_open:
             try:
@@ -114,7 +121,9 @@ class SiteWriter:
             done, left_over = [], None
         if not done and left_over is None:
             left_over = await asyncio.get_running_loop().run_in_executor(threads, next, chunks, None)
-        return done if left_over is None else [*done, (await self.put(left_over), len(left_over))]
+        if left_over is not None:
+            done.append((await self._put(left_over, is_surely_new=True), len(left_over)))
+        return done
 
     def _is_new(self, digest: Digest) -> bool:
         """True only once for a digest, as far as they are remembered. Threads call it too."""
@@ -166,13 +175,14 @@ class SiteWriter:
                     await self._through_servers(chunks)
         except StoreError as error:
             self._failure = self._failure or error
+        finally:
+            self._surely_new.difference_update(chunks)
 
     async def _through_servers(self, chunks: Chunks) -> None:
-        """Messages are joined only within a site, since a long way needs many streams."""
         if self._is_repeat:
             chunks = await self._lacked_by_all(chunks)
         fleet, servers = self._fleet, self._fleet.servers(self._site)
-        writing = fleet.patiently(lambda: self._spread(self._site, chunks, may_join=self._is_own_cut))
+        writing = fleet.patiently(lambda: self._to_own_site(chunks))
         if self._hold.epoch and len(fleet.search_order()) > 1:
             await or_elsewhere(writing, servers, lambda: self._to_another_site(chunks))
         elif self._copy_to and len(fleet.search_order()) > fleet.network.deployment.copies:
@@ -180,13 +190,34 @@ class SiteWriter:
         else:
             await writing
 
+    async def _to_own_site(self, chunks: Chunks) -> None:
+        if not self._streams:
+            return await self._spread(self._site, chunks)
+        sought = [digest for digest in chunks if digest not in self._surely_new]
+        if not self._is_repeat and sum(len(chunks[digest]) for digest in sought) >= _LEAST_SOUGHT_BYTES:
+            held = await self._claim_where_held(sought)
+            chunks = {digest: data for digest, data in chunks.items() if digest not in held}
+        if chunks:
+            await self._streams.store(chunks)
+
+    async def _claim_where_held(self, digests: list[Digest]) -> set[Digest]:
+        """Such as libraries, which every node's first cut has. After any trouble they are only written again."""
+        held = set[Digest]()
+
+        async def claim(server: Server, share: list[Digest]) -> None:
+            with contextlib.suppress(StoreError):
+                held.update(await server.promptly(self._claim(server, share)))
+
+        await together(claim(*each) for each in (await holders_of(self._fleet, self._site, digests)).items())
+        return held
+
     async def _to_another_site(self, chunks: Chunks) -> None:
         """Best is one that is to get a copy anyway."""
         fleet, errors = self._fleet, list[StoreError]()
         sites = [site for site in dict.fromkeys([*self._preferred, *fleet.search_order()]) if site != self._site]
         for site in sorted(sites, key=lambda site: all(map(Server.is_suspect, fleet.servers(site)))):
             try:
-                await unless_hung(self._spread(site, chunks, may_join=False), fleet.servers(site))
+                await unless_hung(self._spread(site, chunks), fleet.servers(site))
             except StoreError as error:
                 errors.append(error)
             else:
@@ -213,28 +244,23 @@ class SiteWriter:
             had |= await server.call(claim, dict[Digest, int])
         return had
 
-    async def _spread(self, site: str, chunks: Chunks, *, may_join: bool) -> None:
+    async def _spread(self, site: str, chunks: Chunks) -> None:
         def place(server: Server, digests: list[Digest]) -> Awaitable[None]:
-            share = {digest: chunks[digest] for digest in digests}
-            if not may_join:
-                return self._store_at(server, [share])
-            return self._joiners.setdefault(server, Joiner(server, self._store_at, self._fleet.background)).ask(share)
+            return self._store_at(server, {digest: chunks[digest] for digest in digests})
 
         await self._fleet.spread(site, chunks, place, patient=self._hold.epoch > 0)
 
-    async def _store_at(self, server: Server, messages: list[Chunks]) -> None:
-        chunks = {digest: data for message in messages for digest, data in message.items()}
+    async def _store_at(self, server: Server, chunks: Chunks) -> None:
         was_slow = self._fleet.is_slow(server)
         had = await self._claim(server, list(chunks))
         missing = {digest: data for digest, data in chunks.items() if digest not in had}
         if missing and self._fleet.is_slow(server) and not was_slow:  # its answer has just said so
-            groups = fit_messages({digest: len(data) for digest, data in missing.items()})
-            await together(
-                self._spread(server.site, {digest: missing[digest] for digest in group}, may_join=False)
-                for group in groups
-            )
+            await self._spread(server.site, missing)
         elif missing:
-            put = Put(hold=self._hold, copy_to=self._copy_to, urgency=self._urgency)
-            put.priority = self._priority.after(now_s() - self._began_s)
-            if set(await server.call(put, list[Digest], list(missing.values()))) != missing.keys():
-                raise StoreError(f"{server} received other data than was sent")
+            await self._put_at(server, missing)
+
+    async def _put_at(self, server: Server, chunks: Chunks) -> None:
+        put = Put(hold=self._hold, copy_to=self._copy_to, urgency=self._urgency)
+        put.priority = self._priority.after(now_s() - self._began_s)
+        if set(await server.call(put, list[Digest], list(chunks.values()))) != chunks.keys():
+            raise StoreError(f"{server} received other data than was sent")

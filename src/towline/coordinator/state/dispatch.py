@@ -61,7 +61,7 @@ class Dispatch:
             copy_to=[*copy_to[:1], *early],
             stay_parked=incarnation.stay_parked,
             whole=incarnation.whole,
-            next_nodes=self._early.next_nodes(job, incarnation) if incarnation.stay_parked else [],
+            next_nodes=self._early.next_nodes(job) if incarnation.stay_parked else [],
             urgency=incarnation.urgency,
             head_start_s=incarnation.head_start_s,
             events=due_events(job),

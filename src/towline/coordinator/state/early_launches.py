@@ -11,9 +11,9 @@ from math import inf
 
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.launches import assignments, launch_of, next_epoch
-from towline.coordinator.state.records import IncarnationRecord, Job
+from towline.coordinator.state.records import Job
 from towline.coordinator.state.storage.replication import Replication
-from towline.protocol.base import Digest, Endpoint, Incarnation, JobId
+from towline.protocol.base import Digest, Incarnation, JobId
 from towline.protocol.jobs import Stored
 from towline.protocol.orders import Assignment, EarlyLaunch
 from towline.scheduler.instructions import PrepareJob
@@ -66,12 +66,8 @@ class EarlyLaunches:
         self.call_off(job)
         return ""
 
-    def next_nodes(self, job: Job, incarnation: IncarnationRecord) -> list[Endpoint]:
-        """For each of its nodes, where its first rank is to go."""
-        if (early := self._early.get(job.id)) is None:
-            return []
-        endpoints = {rank: node.endpoint for node in early.nodes for rank in node.ranks}
-        return [endpoints[node.ranks[0]] for node in incarnation.nodes]
+    def next_nodes(self, job: Job) -> list[Assignment]:
+        return early.nodes if (early := self._early.get(job.id)) else []
 
     def _begin(self, job: Job, nodes: list[Assignment]) -> _Early:
         context = self._context

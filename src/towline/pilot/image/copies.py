@@ -73,6 +73,9 @@ class Copies:
         self._found: dict[tuple[bytes, str], asyncio.Task[bytes]] = {}
         self._few_at_once = asyncio.Semaphore(8)
 
+    def has_stored(self, files: Mapping[bytes, os.stat_result]) -> bool:
+        return all((path, _version_of(found)) in self._stored for path, found in files.items())
+
     async def store(self, writer: Writer, files: Mapping[bytes, os.stat_result]) -> dict[bytes, FileCopy]:
         """What the last cut stored is named again, which the store allows once that cut has synced."""
         earlier, self._stored = self._stored, {}

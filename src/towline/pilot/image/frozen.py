@@ -83,6 +83,7 @@ class FrozenImages:
         on_done: Callable[["FrozenImages"], None],
     ) -> None:
         self.buffers: dict[int, Buffer] = {}
+        self.is_of_first_node = True
         self._ranks, self._node = ranks, node
         self._copies = copies
         self._stored = stored
@@ -113,14 +114,20 @@ class FrozenImages:
         tables: dict[int, PageTable] = {}
 
         async def store_copies() -> None:
+            # All nodes have the same libraries. The others look for them last, and mostly find the first node's.
+            if not (self.is_of_first_node or self._copies.has_stored(outside)):
+                await asyncio.gather(*memories)
+                await writer.sync()
             copies.update(await self._copies.store(writer, outside))
 
-        async def store_memory(process: CapturedProcess) -> None:
+        async def store_memory(rank: int, process: CapturedProcess) -> None:
             pid = process.remote.pid
-            tables[pid] = await self._store_memory(writer, process, earlier.pop(pid, PageTable()))
+            tables[pid] = await self._store_memory(writer, rank, process, earlier.pop(pid, PageTable()))
 
         try:
-            await together([store_copies(), *(store_memory(p) for rank in self._ranks for p in rank.processes)])
+            processes = [(each.rank, process) for each in self._ranks for process in each.processes]
+            memories = [asyncio.ensure_future(store_memory(*each)) for each in processes]
+            await together([store_copies(), *memories])
             for captured in (captured for captured in self._ranks if len(captured.processes) > 1):
                 live = (process.pid for process in captured.image.processes if process.state)
                 own = {pid: tables[p.remote.pid].pages for pid, p in zip(live, captured.processes, strict=True)}
@@ -133,10 +140,10 @@ class FrozenImages:
         self._stored.tables = tables
         return manifest
 
-    async def _store_memory(self, writer: Writer, process: CapturedProcess, earlier: PageTable) -> PageTable:
+    async def _store_memory(self, writer: Writer, rank: int, process: CapturedProcess, earlier: PageTable) -> PageTable:
         async def store(some: codec.Table) -> None:
             segments = (some[first : first + _SEGMENT_PAGES] for first in range(0, len(some), _SEGMENT_PAGES))
-            await together(self._store_segment(writer, process, table, segment) for segment in segments)
+            await together(self._store_segment(writer, rank, process, table, segment) for segment in segments)
 
         async def run(function: Callable[[*_Arguments], _Result], *arguments: *_Arguments) -> _Result:
             return function(*arguments) if is_small else await self._run(function, *arguments)
@@ -156,7 +163,7 @@ class FrozenImages:
         return table
 
     async def _store_segment(
-        self, writer: Writer, process: CapturedProcess, table: PageTable, some: codec.Table
+        self, writer: Writer, rank: int, process: CapturedProcess, table: PageTable, some: codec.Table
     ) -> None:
         encoder = await self._idle.get()
         if whole := self.buffers.get(process.remote.pid):
@@ -166,7 +173,7 @@ class FrozenImages:
             parts = pages.through_window(process.remote, process.space, encoder.window, some)
         unnamed: deque[Chunk] = deque()
         chunks = pages.changed_chunks(self._stored.key, table, parts, len(some), unnamed.append)
-        while done := await writer.put_some(chunks, encoder.thread):
+        while done := await writer.put_some(chunks, encoder.thread, rank):
             for digest, _ in done:
                 unnamed.popleft().digest = digest
         self._idle.put_nowait(encoder)

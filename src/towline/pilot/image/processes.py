@@ -50,7 +50,7 @@ from towline.pilot.image.paths import LazyFiles, Roots, StablePaths
 from towline.pilot.image.rank_parent import RankParent
 from towline.pilot.image.records import IMAGE_VERSION, CannotRestore, NodeImages, RankImage
 from towline.pilot.image.refusals import RESTARTS_IN_VAIN, DidNotStop, Patience, StandsStill
-from towline.pilot.image.restore import Restoration, SavedNodes, read_images, read_nodes
+from towline.pilot.image.restore import Restoration, SavedNodes, page_chunks, read_images, read_nodes
 from towline.pilot.image.shared_memory import SharedMemoryNames
 from towline.pilot.image.standard_tools import is_copier
 from towline.pilot.image.suspended import Suspensions
@@ -254,6 +254,8 @@ class Processes:
     ) -> None:
         limits.check_node_allows(self._settings.soft_limits if self._settings else {})
         images = await read_images(self._context.reader, (await self._read_nodes(saved)).manifests, stdio.keys())
+        if self._context.pages:
+            self._context.pages.expect_only(page_chunks(images.values()))
         glibcs = (copy for image in images.values() for copy in image.copies if _MAY_BE_GLIBC.search(copy.path))
         in_bundle = _paths_in_use(images.values(), "bundle")
         await self._software.restore(in_bundle, await together(map(self._copies.find, glibcs)))
@@ -534,6 +536,7 @@ class Processes:
         cores = self._context.launch.spec.slots_of(sorted(slots))
         node = self._empty_node()
         frozen = FrozenImages(ranks, node, self._copies, self._stored_pages, self._threads, cores, self._on_stored)
+        frozen.is_of_first_node = self._context.node == 0
         try:
             if stay_parked:
                 await self._capture(ranks, files)

@@ -101,6 +101,12 @@ async def read_images(
     return images
 
 
+def page_chunks(images: Iterable[RankImage]) -> list[list[Digest]]:
+    """For each process."""
+    states = [process.state for image in images for process in image.processes if process.state]
+    return [[each.chunk for each in (state.memory.chunks if state.memory else state.pages)] for state in states]
+
+
 class Restored(NamedTuple):
     pid: int  # of the rank's first process
     ending: asyncio.Future[int]
@@ -251,7 +257,6 @@ class Restoration:
         fence = self.context.fence
         limits.lift_for_restore(remote.pid)
         filling = await self._run(filling_for, remote, state, self._windows)
-        self.context.reader.expect(filling.chunks)
         kept = await self._run(stretches_in_common, state, template[0], template[1].addresses()) if template else []
         await self._run(
             rebuild.map_memory, remote, state, filling, locate, [file.fileno() for file in unnamed], kept, fence
@@ -267,12 +272,14 @@ class Restoration:
         return filling
 
     async def _fill(self, filling: Filling) -> None:
-        remaining, turns = enumerate(filling.chunks), asyncio.Semaphore(_FILLS_A_PROCESS)
+        remaining, turns, pages = enumerate(filling.chunks), asyncio.Semaphore(_FILLS_A_PROCESS), self.context.pages
 
         async def fill() -> None:
             for index, digest in remaining:
+                if pages:  # outside the turn, or a rank whose chunks come last would hold up the others
+                    await pages.wait_for(digest)
                 async with self._fetching:
-                    chunk = await self.context.reader.get(digest)
+                    chunk = await (pages or self.context.reader).get(digest)
                     async with turns:
                         await self._run(filling.fill, index, chunk)
 

@@ -23,9 +23,10 @@ from towline.pilot.node.incarnation import FILES
 from towline.pilot.node.scripts import saved_steps
 from towline.pilot.node.snapshot_index import write_index
 from towline.protocol import gang
-from towline.protocol.base import Endpoint, Refusal
+from towline.protocol.base import Refusal
 from towline.protocol.causes import CutProblem, Node
 from towline.protocol.jobs import Stored
+from towline.protocol.orders import Assignment
 from towline.protocol.queue_calls import ScriptState
 from towline.protocol.snapshot import SNAPSHOT_VERSION, Snapshot
 from towline.protocol.steps import Step
@@ -185,7 +186,7 @@ class Cutter:
         capture: Capture,
         cut: int,
         copy_to: Sequence[str] = (),
-        next_nodes: Sequence[Endpoint] = (),
+        next_nodes: Sequence[Assignment] = (),
         urgency: Urgency = Urgency.RESTART,
         priority: Priority = Priority(),
         *,

@@ -4,32 +4,35 @@ Reading one that has not arrived would fetch it at once, out of the order that t
 """
 
 import asyncio
-import contextlib
+import itertools
+from collections.abc import Sequence
 
 from towline.protocol.base import Digest
 from towline.protocol.store import MAX_DIGESTS
-from towline.store.api import StoreError
-from towline.store.client import StoreClient
+from towline.store.api import Data, Reader, is_in_place
+from towline.store.reader import NearestReader
 
-_LEAST_GAP_S, _MOST_GAP_S = 0.004, 0.1  # between two questions. It grows while nothing arrives
+_WAIT_S = 0.2  # for one answer. A chunk that is awaited meanwhile joins the next question
+_LEAST_GAP_S = 0.02  # between two questions that find nothing
 
 
 class Arrivals:
-    """Asks the site's servers about all awaited chunks together."""
+    """Asks the site about all awaited chunks together."""
 
-    def __init__(self, store: StoreClient) -> None:
-        self._store = store
+    def __init__(self, reader: NearestReader) -> None:
+        self._reader = reader
         self._awaited: dict[Digest, list[asyncio.Future[None]]] = {}
         self._asking: asyncio.Task[None] | None = None
         self._is_over = False
-        self._gap_s = _LEAST_GAP_S
 
     async def wait_for(self, chunk: Digest) -> None:
         if self._is_over:
             return
         arrival = asyncio.get_running_loop().create_future()
         self._awaited.setdefault(chunk, []).append(arrival)
-        if self._asking is None or self._asking.done():
+        if await self._reader.has_arrived(chunk):
+            self.let_go(chunk)
+        elif self._awaited and (self._asking is None or self._asking.done()):
             self._asking = asyncio.create_task(self._ask())
         await arrival
 
@@ -43,13 +46,10 @@ class Arrivals:
 
     async def _ask(self) -> None:
         while self._awaited:
-            asked = list(self._awaited)[:MAX_DIGESTS]
-            with contextlib.suppress(StoreError):
-                for chunk in await self._store.at_own_site(asked):
-                    self.let_go(chunk)
-                    self._gap_s = 0.0
-            await asyncio.sleep(self._gap_s)
-            self._gap_s = min(max(_LEAST_GAP_S, 1.1 * self._gap_s), _MOST_GAP_S)
+            arrived = await self._reader.arrivals_among(list(itertools.islice(self._awaited, MAX_DIGESTS)), _WAIT_S)
+            for chunk in arrived:
+                self.let_go(chunk)
+            await asyncio.sleep(0 if arrived else _LEAST_GAP_S)
 
     def let_go(self, chunk: Digest) -> bool:
         """Returns whether anybody was waiting for it."""
@@ -57,3 +57,22 @@ class Arrivals:
         for arrival in waiting:
             arrival.set_result(None)
         return bool(waiting)
+
+
+class ReaderOfArrivals:
+    """Reads each chunk once it has arrived."""
+
+    def __init__(self, reader: Reader, arrivals: Arrivals) -> None:
+        self._reader, self._arrivals = reader, arrivals
+
+    async def get(self, chunk: Digest) -> Data:
+        if not is_in_place(chunk):
+            await self._arrivals.wait_for(chunk)
+        return await self._reader.get(chunk)
+
+    async def get_manifest(self, manifest: Digest) -> bytes:
+        await self._arrivals.wait_for(manifest)
+        return await self._reader.get_manifest(manifest)
+
+    def expect(self, chunks: Sequence[Digest]) -> None:
+        self._reader.expect(chunks)

@@ -8,13 +8,13 @@ from concurrent.futures import Executor
 from typing import Any
 
 from towline.host.tasks import cancel_all, together
-from towline.net.link import Link
 from towline.pilot.contracts import CannotCut, Frozen, Part, Summarised
 from towline.pilot.node.output import Output
 from towline.pilot.node.prefetch import Announcer
 from towline.pilot.node.rank_processes import RankProcesses
 from towline.protocol import gang
-from towline.protocol.base import Digest, Endpoint, Incarnation, Refusal
+from towline.protocol.base import Digest, Incarnation, Refusal
+from towline.protocol.orders import Assignment
 from towline.protocol.store import FINAL_CUT, Hold
 from towline.protocol.transfers import Urgency
 from towline.store.api import Data, StoreError, Writer
@@ -34,7 +34,7 @@ def site_to_write(store: StoreClient, copy_to: Sequence[str]) -> str:
 
 
 class CountingWriter:
-    """Counts what is put and what the manifests name, and tells the job's next node of each chunk.
+    """Counts what is put and what the manifests name, and tells the job's next nodes of their memory.
 
     `earlier` gives the sizes of the chunks that the cut before named, which this one may name without putting them.
     So it may that cut's manifests, and `earlier_manifests` gives the chunks of `earlier` that each of those names.
@@ -58,9 +58,11 @@ class CountingWriter:
         self._count(digest := await self._writer.put(data), memoryview(data).nbytes)
         return digest
 
-    async def put_some(self, chunks: Iterator[Data], threads: Executor) -> list[tuple[Digest, int]]:
+    async def put_some(self, chunks: Iterator[Data], threads: Executor, rank: int = 0) -> list[tuple[Digest, int]]:
         for digest, size_bytes in (done := await self._writer.put_some(chunks, threads)):
             self._count(digest, size_bytes)
+            if self._announcer:
+                self._announcer.note(rank, digest, size_bytes)
         return done
 
     def _count(self, digest: Digest, size_bytes: int) -> None:
@@ -68,8 +70,6 @@ class CountingWriter:
             self.written_bytes += size_bytes
         self.sizes[digest] = size_bytes
         self.only_named.discard(digest)
-        if self._announcer:
-            self._announcer.note(digest, size_bytes)
 
     async def put_manifest(
         self, payload: bytes, chunks: Iterable[Digest] = (), manifests: Iterable[Digest] = ()
@@ -164,9 +164,9 @@ class NodeCuts:
         incarnation: Incarnation,
         store: StoreClient,
         open_cut: Callable[[gang.Park], Awaitable[NodeCut]],
-        dial_next_node: Callable[[Sequence[Endpoint]], Awaitable[Link]],
+        announcer: Callable[[Sequence[Assignment]], Announcer],
     ) -> None:
-        self._dial_next_node = dial_next_node
+        self._announcer = announcer
         self._incarnation, self._store, self._open_cut = incarnation, store, open_cut
         self._attempt = 0
         self._cut: NodeCut | None = None
@@ -179,9 +179,10 @@ class NodeCuts:
 
     def expect(self, size_bytes: int, copy_to: Sequence[str], urgency: Urgency) -> None:
         """Lets the stores get ready while the ranks are being parked."""
-        if size_bytes >= _LEAST_WARMED_BYTES:
-            with contextlib.suppress(StoreError):  # the write will meet the same trouble, and report it
-                self._store.warm_up(site_to_write(self._store, copy_to), copy_to, urgency)
+        with contextlib.suppress(StoreError):  # the write will meet the same trouble, and report it
+            self._store.open_streams(site := site_to_write(self._store, copy_to), size_bytes)
+            if size_bytes >= _LEAST_WARMED_BYTES:
+                self._store.warm_up(site, copy_to, urgency)
 
     async def step(self, step: gang.CutStep) -> Any:
         # The lead's own calls are cancelled with its tasks, which must not leave a change of attempt half made.
@@ -236,8 +237,8 @@ class NodeCuts:
         site = site_to_write(self._store, step.copy_to)
         hold = Hold.of_cut(self._incarnation, step.cut)
         writer = self._store.writer(site, hold, step.copy_to, step.urgency, step.priority)
-        with contextlib.closing(Announcer(site, lambda: self._dial_next_node(step.next_nodes))) as announcer:
-            counting = CountingWriter(writer, self._sizes, announcer if step.next_nodes else None, self._manifests)
+        with contextlib.closing(self._announcer(step.next_nodes)) as announcer:
+            counting = CountingWriter(writer, self._sizes, announcer, self._manifests)
             try:
                 stored = await cut.store(site, counting)
             finally:

@@ -17,10 +17,10 @@ from towline.pilot.contracts import NodeContext, Part
 from towline.pilot.fabric.network.directory import incarnation_id
 from towline.pilot.fabric.part import Fabric
 from towline.pilot.image.records import LacksFile, NodeIsBusy
-from towline.pilot.node.arrivals import Arrivals
+from towline.pilot.node.arrivals import Arrivals, ReaderOfArrivals
 from towline.pilot.node.branch import Branch
 from towline.pilot.node.cut import HELPERS, IMAGES, NodeCut, NodeCuts
-from towline.pilot.node.prefetch import PrimedReader
+from towline.pilot.node.prefetch import MEMORY_SHARE, Announcer, PageChunks
 from towline.pilot.node.rank_processes import CannotStart
 from towline.pilot.node.resources import NodeResources
 from towline.pilot.node.scripts import saved_steps
@@ -50,6 +50,7 @@ from towline.protocol.looks import decode_looks
 from towline.protocol.networks import TCP
 from towline.protocol.orders import Broken, Launch, Noted, Report
 from towline.protocol.snapshot import Follow, Snapshot, decode_snapshot
+from towline.protocol.spawned import root_rank_of
 from towline.protocol.stacks import GetStacks
 from towline.protocol.steps import MAIN, Step, planned_steps
 from towline.protocol.transfers import Urgency
@@ -93,15 +94,23 @@ class NodeIncarnation:
         self._cleanup.callback(node_resources.software.use(launch.spec.bundle))
         run_dir = RunPath(self._make_directory(node_resources.memory_dir))
         line = node_resources.peer_connections.open(launch, node)
-        self._cuts = NodeCuts(launch.incarnation, node_resources.store, self._open_cut, line.dial_next_node)
+        announcer = functools.partial(Announcer, slot_of=self._slot_of, dial=line.dial_next_node)
+        self._cuts = NodeCuts(launch.incarnation, node_resources.store, self._open_cut, announcer)
         self._cuts.on_error = node_resources.health.doubt
         # A restore from the site's own storage yields to copies, which keep the scarcer links busy.
         is_at_hand = launch.resume and launch.nodes[node].endpoint.site in launch.resume.sites
         sites = [*(launch.resume.sites if launch.resume else ()), *launch.input_sites]
-        self._source = node_resources.store.reader(sites, Urgency.MOVE if is_at_hand else Urgency.RESTART)
-        self._reader = PrimedReader(self._source, Arrivals(node_resources.store))
-        self._killing.callback(self._reader.stop_waiting)
-        self._cleanup.callback(self._reader.free)
+        store, urgency = node_resources.store, Urgency.MOVE if is_at_hand else Urgency.RESTART
+        self._source = store.node_reader(sites, urgency, node_resources.shared_chunks.get)
+        arrivals = Arrivals(self._source)
+        self._reader = ReaderOfArrivals(self._source, arrivals)
+        share = min(1.0, self._spec.slots_of(launch.nodes[node].ranks) / node_resources.slots)
+        cargo = store.cargo(int(MEMORY_SHARE * share * node_resources.memory_bytes))
+        self._pages = PageChunks(self._source.unshared(), arrivals, cargo, self._tasks)
+        self._killing.callback(self._pages.stop_waiting)
+        self._cleanup.callback(self._pages.free)
+        if launch.early:
+            line.listen(gang.PREFETCH_PURPOSE, self._pages.listen_to)
         self._knows_its_start = False
         self._times, self._pace = Stopwatch(), PaceMeter()
         self.context = NodeContext(
@@ -118,6 +127,7 @@ class NodeIncarnation:
             fail=lambda text: self._fail(Failure(text=text, is_refusal=True)),
             break_off=self._break_here,
             software_reader=self._source,
+            pages=self._pages,
             avoid_site=lambda reason: self.break_off(reason, FileLacking),
             note=self._note,
             network_dir=self._hold_network_directory(),
@@ -143,6 +153,12 @@ class NodeIncarnation:
         self._cleanup.push_async_callback(asyncio.to_thread, directory.close)
         return directory.path
 
+    def _slot_of(self, process: int) -> int:
+        """What has no slot of its own, such as a script, goes with the node's first."""
+        if (step := self.steps.table.step_of(root := root_rank_of(process))) and not step.is_serial:
+            return step.slot_of(step.rank_of(root))
+        return self._launch.nodes[self.context.node].ranks[0]
+
     def signal_script(self, number: int) -> None:
         self._rank_processes.signal_script(number)
 
@@ -151,10 +167,9 @@ class NodeIncarnation:
         self._launch.resume = launch.resume
         if not self._knows_its_start:
             self._knows_its_start = True
-            self._reader.take_over(self._node_resources.prefetch.hand_over(launch.incarnation.job))
             self._changes.notify()
         if not awaits_copy:
-            self._reader.stop_waiting()
+            self._pages.stop_waiting()
 
     @property
     def can_run(self) -> bool:
@@ -336,7 +351,7 @@ class NodeIncarnation:
                 self.steps_begun, self.sights = snapshot.steps_begun, snapshot.sights
             with self.files.all_readable():
                 await self._rank_processes.load(self.steps.running(), images)
-        self._reader.free()
+        self._pages.free()
         self._times.note("processes")
         await self._changes.until(lambda: context.page.leased)
         self._times.note("lease")

@@ -8,7 +8,7 @@ import asyncio
 import dataclasses
 import hashlib
 import logging
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable
 
 import msgspec
 
@@ -16,8 +16,8 @@ from towline.host.tasks import Wakeup
 from towline.net.link import Link
 from towline.net.network import DIAL_LIMIT_S, Network
 from towline.net.sockets import closed_on_error
-from towline.protocol.base import Endpoint, Incarnation, JobId
-from towline.protocol.gang import PREFETCH_PURPOSE, Greeting
+from towline.protocol.base import Endpoint, Incarnation
+from towline.protocol.gang import CHUNKS_PURPOSE, PREFETCH_PURPOSE, Greeting
 from towline.protocol.orders import Launch
 
 Accept = Callable[[int, Link], Awaitable[None]]
@@ -34,8 +34,10 @@ def _rekeyed(link: Link) -> Link:
     return dataclasses.replace(link, send_key=send_key, receive_key=receive_key)
 
 
-async def _send_greeting(link: Link, greeting: Greeting) -> None:
-    await link.send_once(msgspec.json.encode(greeting).ljust(GREETING_BYTES))
+async def _greet(link: Link, greeting: Greeting) -> Link:
+    with closed_on_error(link.sock):
+        await link.send_once(msgspec.json.encode(greeting).ljust(GREETING_BYTES))
+    return _rekeyed(link)
 
 
 async def _read_greeting(link: Link) -> Greeting:
@@ -69,18 +71,15 @@ class Line:
             link.dial_again = lambda: self._network.dial(other.endpoint, role="proxy")
         return link
 
-    async def dial_next_node(self, next_nodes: Sequence[Endpoint]) -> Link:
-        return await self._dial(next_nodes[self._node], self._node, PREFETCH_PURPOSE, None)
+    async def dial_next_node(self, endpoint: Endpoint) -> Link:
+        return await self._dial(endpoint, self._node, PREFETCH_PURPOSE, None)
 
     async def _dial(
         self, endpoint: Endpoint, node: int, purpose: str, via: int | None, timeout_s: float = DIAL_LIMIT_S
     ) -> Link:
-        link = await self._network.dial(endpoint, via, role="proxy", timeout_s=timeout_s)
-        with closed_on_error(link.sock):
-            greeting = Greeting(incarnation=self._launch.incarnation, caller=self._node, called=node, purpose=purpose)
-            greeting.early = self._launch.early
-            await _send_greeting(link, greeting)
-        return _rekeyed(link)
+        greeting = Greeting(incarnation=self._launch.incarnation, caller=self._node, called=node, purpose=purpose)
+        greeting.early = self._launch.early
+        return await _greet(await self._network.dial(endpoint, via, role="proxy", timeout_s=timeout_s), greeting)
 
     def listen(self, purpose: str, accept: Accept) -> None:
         self._accepts[purpose] = accept
@@ -90,16 +89,17 @@ class Line:
         del self._accepts[purpose]
 
     def taker(self, greeting: Greeting, site: str) -> Accept | None:
+        if greeting.purpose == PREFETCH_PURPOSE:  # from the job's incarnation before
+            return self._accepts.get(greeting.purpose)
         nodes = self._launch.nodes
         known = 0 <= greeting.caller < len(nodes) and nodes[greeting.caller].endpoint.site == site
         return self._accepts.get(greeting.purpose) if known and greeting.called == self._node else None
 
 
 class PeerConnections:
-    def __init__(
-        self, network: Network, serve_prefetch: Callable[[JobId, Link], Awaitable[None]] | None = None
-    ) -> None:
-        self._network, self._serve_prefetch = network, serve_prefetch
+    def __init__(self, network: Network) -> None:
+        self._network = network
+        self.serve_chunks: Callable[[Link], Awaitable[None]] | None = None  # to nodes of any job
         self._lines: dict[tuple[Incarnation, str], Line] = {}
         self._changes = Wakeup()
 
@@ -110,18 +110,26 @@ class PeerConnections:
     def close(self, launch: Launch) -> None:
         del self._lines[launch.incarnation, launch.early]
 
+    async def dial_for_chunks(self, address: str) -> Link:
+        """To any node of this site."""
+        link = await self._network.dial(Endpoint(self._network.identity.site, address), role="proxy")
+        return await _greet(link, Greeting(incarnation=Incarnation("", 0), caller=0, called=0, purpose=CHUNKS_PURPOSE))
+
     async def answer(self, link: Link) -> None:
         """Raises OSError if nobody takes the link."""
 
         def taker() -> Accept | None:
-            line = self._lines.get((greeting.incarnation, greeting.early))
-            return line.taker(greeting, link.peer.site) if line else None
+            if greeting.purpose == PREFETCH_PURPOSE:
+                lines = [line for (each, _), line in self._lines.items() if each.job == greeting.incarnation.job]
+            else:
+                lines = list(filter(None, [self._lines.get((greeting.incarnation, greeting.early))]))
+            return next(filter(None, (line.taker(greeting, link.peer.site) for line in lines)), None)
 
         async with asyncio.timeout(EARLY_LIMIT_S):
             greeting = await _read_greeting(link)
-            serve_prefetch = self._serve_prefetch if greeting.purpose == PREFETCH_PURPOSE else None
-            await self._changes.until(lambda: serve_prefetch or taker())
-        if serve_prefetch:
-            await serve_prefetch(greeting.incarnation.job, _rekeyed(link))
+            serve_chunks = self.serve_chunks if greeting.purpose == CHUNKS_PURPOSE else None
+            await self._changes.until(lambda: serve_chunks or taker())
+        if serve_chunks:
+            await serve_chunks(_rekeyed(link))
         elif accept := taker():
             await accept(greeting.caller, _rekeyed(link))

@@ -1,161 +1,163 @@
-"""Lets a moving job's next node read its chunks while the cut is still being written, and so has no root yet.
+"""Brings a restore the chunks of its ranks' memory, ahead of their use.
 
-It is only a cache. The restore reads what the root names, and finds some of it here.
+A cut's root is written last. So while it is being written, each old node tells the next nodes of their ranks' chunks,
+and these fetch each one as it reaches their site. A chunk waits in the memory that its rank is about to take, for as
+long as the early launch lasts, and is freed as the rank is filled from it. What the root does not name is dropped.
 """
 
 import asyncio
 import contextlib
-import logging
+import itertools
+from collections import OrderedDict
 from collections.abc import Awaitable, Callable, Sequence
 
-from towline.host.tasks import Tasks
+from towline.host.tasks import Tasks, Wakeup
 from towline.net.channel import Channel
 from towline.net.link import Link
 from towline.pilot.node.arrivals import Arrivals
-from towline.protocol.base import Digest, JobId
+from towline.protocol.base import Digest, Endpoint
 from towline.protocol.gang import Coming
-from towline.store.api import Data, Reader, StoreError, is_in_place
+from towline.protocol.orders import Assignment
+from towline.store.api import Data, Reader, StoreError
 from towline.store.carrying import Cargo
-from towline.store.client import StoreClient
 
-log = logging.getLogger(__name__)
-
-LEAST_BYTES = 32 << 20  # of a node's share, below which a restore has nothing to gain
-KEPT_S = 30.0  # after the last chunk came
-MAX_KEPT_BYTES, MEMORY_SHARE = 4 << 30, 0.125
-_MAX_WAITING = 4096
-_FETCHERS = 12
+LEAST_BYTES = 16 << 20  # of a node's share, below which a restore has nothing to gain
+MEMORY_SHARE = 0.75  # of what the launch's slots may use
+_AHEAD_BYTES = 128 << 20  # once the ranks are being filled, since more would only touch fresh memory
+_MOST_COMING = 1 << 18
+_AWAITED_AT_ONCE, _READS_AT_ONCE = 256, 32
 
 
 class Announcer:
-    """Tells the next node of each chunk, and never waits for it."""
+    """Tells the next nodes of each chunk of their ranks' memory, and never waits for them."""
 
-    def __init__(self, site: str, dial: Callable[[], Awaitable[Link]]) -> None:
-        self._site, self._dial = site, dial
+    def __init__(
+        self,
+        next_nodes: Sequence[Assignment],
+        slot_of: Callable[[int], int],
+        dial: Callable[[Endpoint], Awaitable[Link]],
+    ) -> None:
+        self._endpoints = {slot: node.endpoint for node in next_nodes for slot in node.ranks}
+        self._slot_of, self._dial = slot_of, dial
         self._put_bytes = 0
-        self._untold: asyncio.Queue[Digest] = asyncio.Queue(_MAX_WAITING)
-        self._telling: asyncio.Task[None] | None = None
+        self._untold: dict[Endpoint, list[Digest]] = {}  # bounded by the cut
+        self._telling: dict[Endpoint, asyncio.Task[None]] = {}
+        self._changed = Wakeup()
 
-    def note(self, digest: Digest, size_bytes: int) -> None:
-        self._put_bytes += size_bytes
-        with contextlib.suppress(asyncio.QueueFull):
-            self._untold.put_nowait(digest)
-        if self._put_bytes >= LEAST_BYTES and not self._telling:
-            self._telling = asyncio.create_task(self._tell())
+    def note(self, process: int, digest: Digest, size_bytes: int) -> None:
+        if self._endpoints and (endpoint := self._endpoints.get(self._slot_of(process))):
+            self._put_bytes += size_bytes
+            self._untold.setdefault(endpoint, []).append(digest)
+            self._changed.notify()
+        for endpoint in self._untold.keys() - self._telling.keys() if self._put_bytes >= LEAST_BYTES else ():
+            self._telling[endpoint] = asyncio.create_task(self._tell(endpoint, self._untold[endpoint]))
 
-    async def _tell(self) -> None:
-        with contextlib.suppress(OSError), contextlib.closing(Channel(await self._dial())) as channel:
-            while True:
-                channel.send(Coming(chunk=await self._untold.get(), site=self._site))
+    async def _tell(self, endpoint: Endpoint, untold: list[Digest]) -> None:
+        with contextlib.suppress(OSError), contextlib.closing(Channel(await self._dial(endpoint))) as channel:
+            while await self._changed.until(lambda: untold):
+                channel.send(Coming(chunks=untold))
+                untold.clear()
                 await channel.drain()
 
     def close(self) -> None:
-        if self._telling:
-            self._telling.cancel()
+        for telling in self._telling.values():
+            telling.cancel()
 
 
-class RestorePrefetch:
-    """Serves one job at a time: the first that asks."""
+class PageChunks:
+    """Implements `Pages` for one launch. Each chunk is fetched once, by whichever comes to it first."""
 
-    def __init__(self, store: StoreClient, memory_bytes: int) -> None:
-        self._store = store
-        self._limit_bytes = min(MAX_KEPT_BYTES, int(memory_bytes * MEMORY_SHARE))
-        self._job: JobId | None = None
-        self._arrivals = Arrivals(store)
-        self._waiting: asyncio.Queue[Coming] = asyncio.Queue(_MAX_WAITING)
-        self._cargo = store.cargo(self._limit_bytes)
-        self._fetchers: list[asyncio.Task[None]] = []
-        self._tasks = Tasks(lambda error: log.error("a chunk could not be read ahead", exc_info=error))
-        self._expiry: asyncio.TimerHandle | None = None
+    def __init__(self, reader: Reader, arrivals: Arrivals, cargo: Cargo, tasks: Tasks) -> None:
+        self._reader, self._arrivals, self._cargo, self._tasks = reader, arrivals, cargo, tasks
+        cargo.on_arrival = arrivals.let_go
+        self._coming: OrderedDict[Digest, None] = OrderedDict()  # in the order in which they are to be read
+        self._wanted: set[Digest] = set()  # those that the restore has yet to take, as far as they are known
+        self._reading: dict[Digest, asyncio.Task[None]] = {}
+        self._turns = asyncio.Semaphore(_READS_AT_ONCE)
+        self._freed = Wakeup()
+        self._bringers = 0
+        self._knows_all = False
 
-    async def serve(self, job: JobId, link: Link) -> None:
-        if self._job is not None:
-            return link.close()
-        self._job, waiting, cargo = job, self._waiting, self._cargo
-        cargo.on_arrival = self._note_arrival
-        self._fetchers = [self._tasks.start(self._fetch()) for _ in range(_FETCHERS)]
-        self._keep_longer()
+    async def listen_to(self, _: int, link: Link) -> None:
+        """To an old node's `Announcer`."""
 
-        def note(_: Channel, coming: Coming) -> None:
-            cargo.expect([coming.chunk])
-            with contextlib.suppress(asyncio.QueueFull):
-                waiting.put_nowait(coming)
+        def note(channel: Channel, coming: Coming) -> None:
+            if not self._knows_all and len(self._wanted) < _MOST_COMING:
+                self._add(coming.chunks)
 
         await Channel(link, Coming, note).wait_closed()
 
-    async def _fetch(self) -> None:
-        """Reads what the site's servers have fetched themselves."""
-        while not (cargo := self._cargo).is_full:
-            if (coming := await self._waiting.get()).chunk not in cargo:
-                await self._arrivals.wait_for(coming.chunk)
-            if not (coming.chunk in cargo or cargo.is_full):
-                with contextlib.suppress(StoreError):
-                    cargo.keep({coming.chunk: await self._store.reader([coming.site]).get(coming.chunk)})
+    def expect_only(self, chunks: Sequence[Sequence[Digest]]) -> None:
+        self._knows_all = True
+        needed = {chunk for each in chunks for chunk in each}
+        self._wanted &= needed
+        self._cargo.keep_only(needed)
+        side_by_side = [chunk for turn in itertools.zip_longest(*chunks) for chunk in turn if chunk]
+        self._reader.expect(side_by_side)
+        self._add(side_by_side)
+        self._freed.notify()
 
-    def _note_arrival(self, chunk: Digest) -> bool:
-        self._arrivals.let_go(chunk)
-        self._keep_longer()
-        return False
+    def _add(self, chunks: Sequence[Digest]) -> None:
+        new = [chunk for chunk in chunks if chunk not in self._wanted]
+        self._wanted.update(new)
+        self._coming.update(dict.fromkeys(new))
+        self._cargo.expect(new)
+        for _ in range(min(len(new), _AWAITED_AT_ONCE - self._bringers)):
+            self._bringers += 1
+            self._tasks.start(self._bring_coming())
 
-    def _keep_longer(self) -> None:
-        if self._expiry:
-            self._expiry.cancel()
-        self._expiry = asyncio.get_running_loop().call_later(KEPT_S, self.hand_over)
+    def _is_lacking(self, chunk: Digest) -> bool:
+        return chunk in self._wanted and chunk not in self._cargo
 
-    def hand_over(self, job: JobId | None = None) -> Cargo:
-        """Stops reading and forgets all. Any launch needs the memory back; only the awaited job gets the chunks."""
-        cargo = self._cargo
-        if job is None or job != self._job:
-            cargo.stop()
-            cargo.empty()
-            cargo = self._store.cargo(self._limit_bytes)
-        for fetcher in self._fetchers:
-            fetcher.cancel()
-        if self._expiry:
-            self._expiry.cancel()
-        self._job, self._cargo, self._fetchers = None, self._store.cargo(self._limit_bytes), []
-        self._arrivals.stop_waiting()
-        self._waiting, self._arrivals = asyncio.Queue(_MAX_WAITING), Arrivals(self._store)
-        return cargo
+    async def _bring_coming(self) -> None:
+        try:
+            while self._coming:
+                await self._bring(self._coming.popitem(last=False)[0])
+        finally:
+            self._bringers -= 1
 
-    async def close(self) -> None:
-        self.hand_over()
-        await self._tasks.close()
+    async def _bring(self, chunk: Digest) -> None:
+        def has_room() -> bool:
+            return not (self._cargo.is_full or (self._knows_all and self._cargo.size_bytes > _AHEAD_BYTES))
 
+        async with self._turns:  # a chunk that is awaited is kept, room or not
+            await self._freed.until(lambda: has_room() or not self._is_lacking(chunk))
+        if self._is_lacking(chunk):
+            await self._arrivals.wait_for(chunk)
+        async with self._turns:
+            await self._freed.until(lambda: has_room() or not self._is_lacking(chunk))
+            if self._is_lacking(chunk):
+                self._reading[chunk] = reading = self._tasks.start(self._read(chunk))
+                await reading
 
-class PrimedReader:
-    """Serves what this node has fetched or read ahead. It reads any other chunk after waiting on `arrivals`."""
+    async def _read(self, chunk: Digest) -> None:
+        try:
+            with contextlib.suppress(StoreError):  # the restore tries again, and reports it
+                data = await self._reader.get(chunk)
+                if chunk in self._wanted:
+                    self._cargo.add(chunk, data)
+        finally:
+            del self._reading[chunk]
 
-    def __init__(self, reader: Reader, arrivals: Arrivals) -> None:
-        self._reader, self._arrivals = reader, arrivals
-        self._cargo: Cargo | None = None
+    async def wait_for(self, chunk: Digest) -> None:
+        if chunk not in self._cargo and chunk not in self._reading:
+            await self._arrivals.wait_for(chunk)
 
-    def take_over(self, cargo: Cargo) -> None:
-        self._cargo, cargo.on_arrival = cargo, self._arrivals.let_go
+    async def get(self, chunk: Digest) -> Data:
+        if reading := self._reading.get(chunk):
+            await asyncio.wait([reading])
+        self._wanted.discard(chunk)
+        data = self._cargo.take(chunk)
+        self._freed.notify()
+        return await self._reader.get(chunk) if data is None else data
 
     def stop_waiting(self) -> None:
         """No copy is coming, or it has come."""
         self._arrivals.stop_waiting()
-        if self._cargo:
-            self._cargo.stop()
+        self._cargo.stop()
 
     def free(self) -> None:
-        if self._cargo:
-            self._cargo.empty()
-
-    async def get(self, chunk: Digest) -> Data:
-        if is_in_place(chunk):
-            return await self._reader.get(chunk)
-        if not (self._cargo and chunk in self._cargo):
-            await self._arrivals.wait_for(chunk)
-        data = self._cargo.take(chunk) if self._cargo else None
-        return await self._reader.get(chunk) if data is None else data
-
-    async def get_manifest(self, manifest: Digest) -> bytes:
-        await self._arrivals.wait_for(manifest)
-        return await self._reader.get_manifest(manifest)
-
-    def expect(self, chunks: Sequence[Digest]) -> None:
-        self._reader.expect(chunks)
-        if self._cargo:
-            self._cargo.expect(chunks)
+        self._knows_all = True
+        self._wanted.clear()
+        self._cargo.empty()
+        self._freed.notify()

@@ -10,7 +10,7 @@ from towline.host.home import Home
 from towline.pilot.directories import CACHE_NAME
 from towline.pilot.node.part_makers import PartMakers
 from towline.pilot.node.peer_connections import PeerConnections
-from towline.pilot.node.prefetch import RestorePrefetch
+from towline.pilot.node.sharing import SharedChunks
 from towline.pilot.node.watch.health import Health
 from towline.pilot.software.cache import SoftwareCache
 from towline.store.client import StoreClient
@@ -22,10 +22,11 @@ _SLOW_WRITE_BYTES_S = 100e6  # what a node may get while all its site's nodes wr
 class NodeResources:
     home: Home
     slots: int
+    memory_bytes: int
     directories: list[Path]  # in memory and on disk. On a node that starts sick, they are made once it has recovered
     peer_connections: PeerConnections
     store: StoreClient
-    prefetch: RestorePrefetch
+    shared_chunks: SharedChunks
     health: Health
     makers: PartMakers = field(default_factory=PartMakers)
     software: SoftwareCache = field(default_factory=SoftwareCache)

@@ -32,8 +32,8 @@ from towline.pilot.directories import MEMORY_PATH, NodeDirectories
 from towline.pilot.fabric.network.choice import choose_network
 from towline.pilot.fence import why_no_fence
 from towline.pilot.node.peer_connections import PeerConnections
-from towline.pilot.node.prefetch import RestorePrefetch
 from towline.pilot.node.resources import NodeResources
+from towline.pilot.node.sharing import SharedChunks
 from towline.pilot.node.watch.health import Health, MachineChecks
 from towline.pilot.proxy.proxy import Proxy
 from towline.protocol.base import Endpoint, Refusal
@@ -108,14 +108,14 @@ async def serve(args: argparse.Namespace) -> None:
         stack.push_async_callback(store.close)
         slots = args.slots or site.slots_per_node
         memory_bytes = _memory_bytes(site)
-        prefetch = RestorePrefetch(store, memory_bytes)
-        stack.push_async_callback(prefetch.close)
+        connections = PeerConnections(network)
+        shared = SharedChunks(store, memory_bytes, connections)
+        stack.push_async_callback(shared.close)
         health = Health(MachineChecks(directories.make), store, home.deployment.timing)
         stack.callback(watched(asyncio.create_task(health.watch())).cancel)
         await health.checked()
         directories.raise_unless_made_or_sick()
-        connections = PeerConnections(network, prefetch.serve)
-        node_resources = NodeResources(home, slots, directories.paths, connections, store, prefetch, health)
+        node_resources = NodeResources(home, slots, memory_bytes, directories.paths, connections, store, shared, health)
         proxy = Proxy(network, node_resources, args.pilot, args.node, _process_started_s())
         loop = asyncio.get_running_loop()
         if isinstance(site.provider, LocalConfig):  # first, or `down` could take this for an early release's proxy

@@ -56,6 +56,7 @@ class Proxy:
         """Returns with no process of any job left."""
         self._info, health = info, self._node_resources.health
         info.ailment, health.on_change = health.ailment, self._note_ailment
+        self._node_resources.shared_chunks.address = info.endpoint.address
         self._tasks.start(self._keep_uplink())
         log.info("ending: %s", await self._ended)
         for incarnation in list(self._hosted):

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from towline.protocol.base import Digest
 from towline.protocol.datasets import ReadDataset
 from towline.protocol.transfers import Urgency
-from towline.store.api import Data, StoreError, invalid
+from towline.store.api import Data, Share, StoreError, invalid
 from towline.store.datasets.addresses import ONLY_PIECE, Address
 from towline.store.fleet import Fleet
 from towline.store.in_place import digest_at
@@ -20,27 +20,31 @@ _GetChunk = Callable[[Digest], Awaitable[Data]]
 
 
 class DatasetReader:
-    def __init__(self, fleet: Fleet) -> None:
-        self._fleet = fleet
+    def __init__(self, fleet: Fleet, share: Share | None = None) -> None:
+        self._fleet, self._share = fleet, share
         self._indexes: OrderedDict[Digest, bytes] = OrderedDict()
         self._getting_index = asyncio.Lock()
 
     async def get(self, text: str, get_chunk: _GetChunk) -> Data:
         """Through the caller's own site if that has a store, so that the piece comes there only once."""
-        fleet, address = self._fleet, Address.parse(text)
+        address = Address.parse(text)
         digest = address.digest
         if address.number != ONLY_PIECE:
             digest = digest_at(await self._index(digest, get_chunk), address.number)
             if address.number < 0 or not digest:
                 raise invalid(f"invalid tree: {text[:200]!r} names no piece")
         request = ReadDataset(name=address.dataset, path=address.path, number=max(address.number, 0), digest=digest)
+        return await (self._share(digest, lambda: self._ask(request)) if self._share else self._ask(request))
+
+    async def _ask(self, request: ReadDataset) -> Data:
+        fleet = self._fleet
         if (here := fleet.network.identity.site) in fleet.search_order():
             try:
                 return await ask_site(fleet, here, request)
             except StoreError as error:
                 if error.code != "unreachable" or not all(server.is_suspect() for server in fleet.servers(here)):
                     raise
-        holders = fleet.network.deployment.datasets.get(address.dataset, {})
+        holders = fleet.network.deployment.datasets.get(request.name, {})
         return await ask_in_turn(fleet, fleet.search_order(holders), request, [])
 
     async def _index(self, digest: Digest, get_chunk: _GetChunk) -> bytes:

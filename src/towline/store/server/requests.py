@@ -40,8 +40,10 @@ from towline.protocol.store import (
     GiveUp,
     HandOver,
     Hold,
+    JoinChains,
     LeaveReport,
     ListKeys,
+    Locate,
     MakeDurable,
     MarkRoots,
     NoteHalt,
@@ -69,6 +71,7 @@ from towline.store.server.chunk_store import ChunkStore
 from towline.store.server.copying import Puller
 from towline.store.server.datasets.service import DatasetService
 from towline.store.server.delivery.service import DeliveryService
+from towline.store.server.directory import Directory
 from towline.store.server.fence import FOREIGN, SET_ASIDE, Fence, halt_id
 from towline.store.server.fetching import Fetcher
 from towline.store.server.file_system_turns import FileSystemTurns
@@ -81,6 +84,7 @@ from towline.store.server.mirror import MirrorFile
 from towline.store.server.own_packs import OwnPacks
 from towline.store.server.pacing import Pacer
 from towline.store.server.puts import Puts
+from towline.store.server.reader_chains import ReaderChains
 from towline.store.server.reconcile import reconcile, retry_unreadable
 from towline.store.server.roots import Roots
 from towline.store.server.sending import Sender, Sending
@@ -93,7 +97,7 @@ _PUT_DELAY_S = 0.15
 _READERS: set[Role] = set(get_args(Role)) - {"gateway"}
 _WRITERS: set[Role] = {"user", "admin", "proxy", "coordinator", "store"}
 _ROLES: list[tuple[tuple[type, ...], set[Role]]] = [
-    ((Get, GetThrough, GetUsage, ReadInPlace), _READERS),
+    ((Get, GetThrough, Locate, GetUsage, ReadInPlace), _READERS),
     ((Deliver, Steer), {"coordinator"}),
     ((CompareTallies,), {"store"}),
     ((ListDelivered,), {"coordinator", "proxy"}),
@@ -102,6 +106,7 @@ _ROLES: list[tuple[tuple[type, ...], set[Role]]] = [
     ((Put, Claim), _WRITERS),
     ((Offer, Pull, Reserve, GetHashAges, GetNames, ListKeys, GiveUp), {"store"}),
     ((FindBlobs, OpenPacks, HandOver, DropPack, WatchTurn, LeaveReport, Carry, Carried), {"proxy"}),
+    ((JoinChains,), {"proxy"}),
     ((WarmUp,), {"proxy", "store"}),
     ((MakeDurable, CheckRoot, BeginCollection, MarkRoots, CheckRoots, Sweep, NoteHalt), {"coordinator"}),
     ((ReadMirror, UpdateMirror, RefillMirror), {"coordinator"}),
@@ -141,6 +146,7 @@ class Requests:
         fetcher = Fetcher(fleet, store, own_packs, self._pacer)
         self._carriers = fetcher.carriers
         self._puller = Puller(fleet, store, self._site, fetcher, self._arrivals)
+        self._directory, self._reader_chains = Directory(fleet, self._site), ReaderChains()
         self._deliveries = DeliveryService(fleet)
         self._datasets = DatasetService(fleet, store.path, store.room)
         self._roots = Roots(fleet, self._site, store.collector.names)
@@ -285,6 +291,10 @@ class Requests:
             case GetThrough():
                 data = await self._puller.read_through(request.digest, request.sources, request.urgency)
                 return await self.sender.of_chunks(peer, [data], request.urgency)
+            case Locate():
+                return await self._directory.locate(request)
+            case JoinChains():
+                return self._reader_chains.join(peer.site, request)
             case FindBlobs():
                 rows = await self._store.table.places(request.digests)
                 return {row.digest: (row.blob or "", row.size) for row in rows if row.owns_blob or row.blob is None}

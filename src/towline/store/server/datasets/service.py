@@ -15,11 +15,11 @@ from towline.protocol.jobs import Stored
 from towline.protocol.store import MAX_DIGESTS, StoreDatasetFiles
 from towline.protocol.transfers import Urgency
 from towline.store.api import Data, StoreError
-from towline.store.client import NearestReader
 from towline.store.datasets.listing import content_id, decode_listing, in_pages
 from towline.store.fleet import Fleet
 from towline.store.in_place import PIECE_BYTES
 from towline.store.manifest import load_manifest, unpack_digests
+from towline.store.reader import NearestReader
 from towline.store.server.datasets.cache import PieceCache
 from towline.store.server.datasets.hashes import KnownHashes
 from towline.store.server.datasets.pieces import Pieces

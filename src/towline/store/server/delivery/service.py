@@ -13,9 +13,9 @@ from towline.protocol.delivery import Delivered, DeliveredFile, ListDelivered, R
 from towline.protocol.deployment import USER_FIELD
 from towline.protocol.transfers import Urgency
 from towline.store.api import Reader, StoreError
-from towline.store.client import NearestReader
 from towline.store.fleet import Fleet
 from towline.store.in_place import Piece
+from towline.store.reader import NearestReader
 from towline.store.server.delivery.changed_pages import Offer
 from towline.store.server.delivery.content import CountedFiles
 from towline.store.server.delivery.destination import Destination, NothingToClear, Overtaken

@@ -1,0 +1,126 @@
+"""Reads chunks by the cheapest way that works.
+
+1. A node reads its site's shared file system (`direct_reads.py`), or else may get the chunk from another node.
+2. The nearest site says which of its servers has the chunk, and that one is asked (`batched_reads.py`).
+3. After any miss the chunk is searched for. That goes through the caller's own site if it has a store, so that a chunk
+   crosses the WAN once for each site.
+"""
+
+import asyncio
+import copy
+import functools
+from collections.abc import Callable, Sequence
+
+from towline.protocol.base import Digest
+from towline.protocol.store import GetThrough
+from towline.protocol.transfers import Urgency
+from towline.store.api import Data, Share, StoreError, is_in_dataset, is_in_place
+from towline.store.batched_reads import BatchedReads
+from towline.store.datasets.reading import DatasetReader
+from towline.store.deliveries import read_in_place
+from towline.store.direct_reads import DirectReads
+from towline.store.fleet import Fleet
+from towline.store.locating import Holder, Locator
+from towline.store.manifest import load_manifest
+from towline.store.remote import Server
+
+_LEAST_SHARED_BYTES = 64 << 10  # a server sends less sooner than another node could be dialled
+
+
+class NearestReader:
+    def __init__(
+        self,
+        fleet: Fleet,
+        sites: Sequence[str],
+        room: asyncio.Semaphore,
+        urgency: Urgency,
+        update_servers: Callable[[], None],
+        share: Share | None = None,
+    ) -> None:
+        """`room` bounds the searches."""
+        self._fleet, self._room, self._urgency = fleet, room, urgency
+        self._likely, self._update_servers, self._share = sites, update_servers, share
+        self._here, self._nearest = fleet.network.identity.site, next(iter(self._sites), "")
+        is_node = fleet.network.identity.role == "proxy" and self._here == self._nearest
+        self._direct = DirectReads(fleet) if is_node else None
+        self._locator = Locator(fleet, self._nearest)
+        self._locates = bool(self._nearest) and (is_node or bool(share) or len(fleet.servers(self._nearest)) > 1)
+        self._datasets = DatasetReader(fleet, share)
+        self._reads: dict[Server, BatchedReads] = {}
+
+    def unshared(self) -> "NearestReader":
+        """For chunks that no other node reads. The two know of the same holders."""
+        reader = copy.copy(self)
+        reader._share = None
+        return reader
+
+    @property
+    def _sites(self) -> list[str]:
+        return self._fleet.search_order(self._likely)
+
+    async def get(self, chunk: Digest, *, is_manifest: bool = False) -> Data:
+        if is_in_dataset(chunk):
+            return await self._fleet.patiently(lambda: self._datasets.get(chunk, self.get))
+        if is_in_place(chunk):
+            async with self._room:
+                return await self._fleet.patiently(lambda: read_in_place(self._fleet, chunk))
+        if self._direct and not is_manifest and (data := await self._direct.get(chunk)) is not None:
+            return data
+        holder = await self._locator.find(chunk) if self._locates else None
+        self._locator.forget(chunk)
+        if self._share and await self._is_worth_sharing(holder):
+            return await self._share(chunk, lambda: self._from_servers(chunk, holder))
+        return await self._from_servers(chunk, holder)
+
+    async def _is_worth_sharing(self, holder: Holder | None) -> bool:
+        if self._direct and await self._direct.is_possible():
+            return False
+        return not holder or holder.size_bytes >= _LEAST_SHARED_BYTES
+
+    async def _from_servers(self, chunk: Digest, holder: Holder | None) -> Data:
+        if holder and (data := await self._reads_from(holder.server).get(chunk, holder.size_bytes)) is not None:
+            return data
+        async with self._room:
+            return await self._fleet.patiently(lambda: self._search(chunk))
+
+    def _reads_from(self, server: Server) -> BatchedReads:
+        if server not in self._reads:
+            is_near = server.site == self._here
+            self._reads[server] = BatchedReads(server, self._urgency, self._fleet.background, is_near=is_near)
+        return self._reads[server]
+
+    async def _search(self, chunk: Digest) -> Data:
+        if self._here in self._sites:
+            request = GetThrough(digest=chunk, sources=self._sites, urgency=self._urgency)
+            for server in self._fleet.ranked(self._here, chunk):
+                try:
+                    if chunk in (found := await server.promptly(server.fetch(request))):
+                        return found[chunk]
+                except StoreError as error:
+                    if error.code != "unreachable" or not (server.is_suspect() or server.is_hung()):
+                        raise
+        try:
+            return await self._fleet.get(chunk, self._sites, self._urgency)
+        except StoreError as error:
+            if error.code == "unreachable":
+                self._update_servers()  # for the next attempt
+            raise
+
+    async def get_manifest(self, manifest: Digest) -> bytes:
+        loaded = await load_manifest(functools.partial(self.get, is_manifest=True), manifest)
+        self.expect(loaded.chunks)
+        self._locator.expect(loaded.manifests)
+        return loaded.payload
+
+    def expect(self, chunks: Sequence[Digest]) -> None:
+        self._locator.expect(chunks)
+        if self._direct:
+            self._direct.expect(chunks)
+
+    async def has_arrived(self, chunk: Digest) -> bool:
+        """Whether the caller's site holds it by now, or has no store to wait for."""
+        return self._here != self._nearest or await self._locator.find(chunk) is not None
+
+    async def arrivals_among(self, chunks: Sequence[Digest], wait_s: float) -> list[Digest]:
+        """Those that the caller's site holds, as soon as there are any."""
+        return await self._locator.ask(chunks, wait_s)

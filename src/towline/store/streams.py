@@ -1,0 +1,225 @@
+"""Sends one node's share of a cut to a few of its site's servers. Each takes the next blocks when it is free.
+
+- The more a node writes, the more servers it uses. One that proves far slower than the others gives way to a new one.
+- A server that has nothing left to take repeats a request that is late elsewhere. The first answer counts.
+- So a chunk may end up on any server, or on two. A block fails only once every server has refused it.
+
+journal/few-streams.md has the measurements.
+"""
+
+import asyncio
+import math
+import statistics
+from collections import deque
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass, field
+
+from towline.host.clock import now_s
+from towline.host.tasks import first_of
+from towline.protocol.store import BULK_BYTES
+from towline.store.api import MAX_CHUNK_BYTES, StoreError
+from towline.store.fleet import Fleet, worst
+from towline.store.hangs import until_hung
+from towline.store.remote import Server
+from towline.store.wire import MAX_REQUEST_MESSAGES, Chunks
+
+_WIDTHS = {0: 1, MAX_CHUNK_BYTES + 1: 2, 32 << 20: 4, 1 << 30: 8}  # servers, by the bytes that a node writes
+_REQUEST_S = 0.25  # a request carries what its server has lately taken in this time
+_PROMPT_S, _PROMPT_DEPTH = 0.5, 3  # a server that answers so soon would idle between requests, so it gets several
+_LEAST_LATE_S, _TIMES_LATE = 1.0, 2
+_TIMES_SLOWER = 3
+_AVOIDED_S = 2.0  # after a refusal
+_LOOK_EVERY_S = 0.1
+
+
+def width_for(size_bytes: int) -> int:
+    return max(width for least_bytes, width in _WIDTHS.items() if size_bytes >= least_bytes)
+
+
+@dataclass(eq=False)
+class _Block:
+    """One message's chunks."""
+
+    chunks: Chunks
+    size_bytes: int
+    stored: asyncio.Future[None]
+    sent_to: set[Server] = field(default_factory=set)  # where it is under way
+    refusals: dict[Server, StoreError] = field(default_factory=dict)
+
+
+@dataclass(eq=False)
+class _Request:
+    server: Server
+    blocks: list[_Block]
+    began_s: float
+
+    @property
+    def size_bytes(self) -> int:
+        return sum(block.size_bytes for block in self.blocks)
+
+
+@dataclass
+class _Pace:
+    """Of a server's last request."""
+
+    size_bytes: int
+    took_s: float
+
+    def time_for_s(self, size_bytes: int) -> float:
+        return self.took_s * max(1.0, size_bytes / max(self.size_bytes, 1))
+
+    @property
+    def bytes_s(self) -> float:
+        return self.size_bytes / max(self.took_s, 1e-6)
+
+
+class Streams:
+    def __init__(self, fleet: Fleet, site: str, put: Callable[[Server, Chunks], Awaitable[None]]) -> None:
+        self._fleet, self._site, self._put = fleet, site, put
+        self._waiting: deque[_Block] = deque()  # bounded by the callers
+        self._requests: dict[_Request, asyncio.Task[StoreError | None]] = {}
+        self._offered_bytes = 0
+        self._paces: dict[Server, _Pace] = {}
+        self._left_at_s: dict[Server, float] = {}  # the slow ones, which come after all others
+        self._avoided_until_s: dict[Server, float] = {}
+        self._timer: asyncio.TimerHandle | None = None
+
+    async def store(self, chunks: Chunks) -> None:
+        """At most one message's worth. Returns once some server has them on its disk."""
+        block = _Block(chunks, sum(map(len, chunks.values())), asyncio.get_running_loop().create_future())
+        self._offered_bytes += block.size_bytes
+        self._waiting.append(block)
+        try:
+            self._advance()
+            await block.stored
+        finally:
+            block.stored.cancel()
+            block.chunks = {}  # their memory is lent again as soon as nothing refers to it
+            for request, task in self._requests.items():
+                if block in request.blocks and all(each.stored.done() for each in request.blocks):
+                    self._left_at_s[request.server] = now_s()  # it has been overtaken
+                    self._paces.pop(request.server, None)
+                    task.cancel()
+
+    def _advance(self) -> None:
+        self._waiting = deque(block for block in self._waiting if not block.stored.done())
+        servers = sorted(self._fleet.ranked(self._site, self._fleet.pack_key), key=self._order)
+        well = [server for server in servers if self._is_well(server)]
+        few = (well or servers)[: width_for(self._offered_bytes)]
+        for depth in range(_PROMPT_DEPTH):
+            for server in few:
+                if self._waiting and self._count_at(server) == depth < self._depth(server):
+                    self._send(server, self._take_for(server))
+        for block in [block for block in self._waiting if not any(self._may_take(each, block) for each in few)]:
+            self._send_further(block, servers)
+        for server in [server for server in few if server in well and not self._count_at(server)]:
+            self._repeat_at(server)
+        if self._timer:
+            self._timer.cancel()
+        if self._waiting or (self._requests and len(servers) > 1):
+            self._timer = asyncio.get_running_loop().call_later(_LOOK_EVERY_S, self._advance)
+
+    def _order(self, server: Server) -> tuple[bool, bool, float]:
+        return server.is_suspect(), server.is_hung(), self._left_at_s.get(server, -math.inf)
+
+    def _is_avoided(self, server: Server) -> bool:
+        return now_s() < self._avoided_until_s.get(server, -math.inf)
+
+    def _is_well(self, server: Server) -> bool:
+        return not (server.is_suspect() or self._fleet.is_slow_or_hung(server) or self._is_avoided(server))
+
+    def _count_at(self, server: Server) -> int:
+        return sum(request.server is server for request in self._requests)
+
+    def _depth(self, server: Server) -> int:
+        return _PROMPT_DEPTH if (pace := self._paces.get(server)) and pace.took_s < _PROMPT_S else 1
+
+    def _may_take(self, server: Server, block: _Block) -> bool:
+        """While a block is stuck at a hung server, those that have refused it are tried again from time to time."""
+        is_worth_a_try = server not in block.refusals or (bool(block.sent_to) and not self._is_avoided(server))
+        return is_worth_a_try and server not in block.sent_to
+
+    def _take_for(self, server: Server) -> list[_Block]:
+        pace, taken = self._paces.get(server), list[_Block]()
+        room_bytes = max(MAX_CHUNK_BYTES, pace.bytes_s * _REQUEST_S if pace else 0)
+        for block in [block for block in self._waiting if self._may_take(server, block)][:MAX_REQUEST_MESSAGES]:
+            if taken and block.size_bytes > room_bytes:
+                break
+            room_bytes -= block.size_bytes
+            self._waiting.remove(block)
+            taken.append(block)
+        return taken
+
+    def _send_further(self, block: _Block, servers: list[Server]) -> None:
+        """For a block that none of the few can take."""
+        if server := next((server for server in servers if self._may_take(server, block)), None):
+            self._waiting.remove(block)
+            self._send(server, [block])
+        elif not block.sent_to:
+            self._waiting.remove(block)
+            error = worst(list(block.refusals.values()))
+            block.stored.set_exception(StoreError(str(error), error.code))
+
+    def _repeat_at(self, idle: Server) -> None:
+        """Only a server that has done better takes over, or a cut that waits for its turn would be sent twice."""
+        if not (pace := self._paces.get(idle)):
+            return
+        for request in self._requests:
+            alone = [block for block in request.blocks if len(block.sent_to) == 1 and not block.stored.done()]
+            usual_s = statistics.median_low(each.time_for_s(request.size_bytes) for each in self._paces.values())
+            late_s = max(_LEAST_LATE_S, _TIMES_LATE * max(usual_s, pace.time_for_s(request.size_bytes)))
+            if alone and now_s() > request.began_s + late_s:
+                return self._send(idle, alone)
+
+    def _send(self, server: Server, blocks: list[_Block]) -> None:
+        if not blocks:
+            return
+        request = _Request(server, blocks, now_s())
+        for block in blocks:
+            block.sent_to.add(server)
+        self._requests[request] = task = self._fleet.background.start(self._serve(request))
+        task.add_done_callback(lambda _: self._note_end(request))
+
+    async def _serve(self, request: _Request) -> StoreError | None:
+        async def offer_elsewhere_if_hung() -> None:
+            await until_hung([request.server])
+            self._put_back(request.blocks)
+            self._advance()
+            await asyncio.Event().wait()
+
+        try:
+            if chunks := {digest: data for block in request.blocks for digest, data in block.chunks.items()}:
+                await first_of(self._put(request.server, chunks), offer_elsewhere_if_hung)
+                self._note_pace(request)
+        except StoreError as error:
+            return StoreError(str(error), error.code)  # without the traceback, which would keep the chunks
+        return None
+
+    def _put_back(self, blocks: list[_Block]) -> None:
+        self._waiting.extendleft(reversed([block for block in blocks if block not in self._waiting]))
+
+    def _note_end(self, request: _Request) -> None:
+        task = self._requests.pop(request)
+        is_broken = task.cancelled() or task.exception() is not None
+        error = StoreError("the write was broken off") if is_broken else task.result()
+        refusal = error if error and not is_broken and error.code in ("unreachable", "full") else None
+        for block in [block for block in request.blocks if not block.stored.done()]:
+            block.sent_to.remove(request.server)
+            if refusal:
+                block.refusals[request.server] = refusal
+            elif error:
+                block.stored.set_exception(StoreError(str(error), error.code))
+            else:
+                block.stored.set_result(None)
+        if refusal:
+            self._avoided_until_s[request.server] = now_s() + _AVOIDED_S
+            self._put_back(request.blocks)
+        self._advance()
+
+    def _note_pace(self, request: _Request) -> None:
+        server, pace = request.server, _Pace(request.size_bytes, now_s() - request.began_s)
+        if pace.size_bytes >= BULK_BYTES or server not in self._paces:
+            self._paces[server] = pace
+        best_bytes_s = max(each.bytes_s for each in self._paces.values())
+        if pace.size_bytes >= BULK_BYTES and pace.took_s > _PROMPT_S and _TIMES_SLOWER * pace.bytes_s < best_bytes_s:
+            self._left_at_s[server] = now_s()

@@ -1,0 +1,212 @@
+"""A node writes to a few of its site's servers as each is free, and reads from those that hold its chunks."""
+
+import asyncio
+import os
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from tests.store.steps import CUT, assert_readable, failure
+from tests.support.stores import Stores
+from towline.host.tasks import Tasks
+from towline.protocol.store import Claim, Get, Hold, Locate
+from towline.store import streams
+from towline.store.api import MAX_CHUNK_BYTES, StoreError
+from towline.store.remote import Server
+
+BLOCK = bytes(MAX_CHUNK_BYTES)
+
+
+@pytest.fixture(autouse=True)
+def no_repeats():
+    """Here they are wanted."""
+
+
+class Host:
+    """A server whose requests end when the test says so."""
+
+    def __init__(self):
+        self.requests, self.stored, self.hung = [], [], asyncio.Event()
+
+    def is_suspect(self):
+        return False
+
+    def is_hung(self):
+        return self.hung.is_set()
+
+    def answer(self, error=None):
+        chunks, answer = self.requests.pop(0)
+        self.stored += [] if error else chunks
+        answer.set_exception(error) if error else answer.set_result(None)
+
+
+class Site:
+    """Stands in for the fleet, and for the clock."""
+
+    pack_key = ""
+
+    def __init__(self, count):
+        self.hosts, self.background, self.now_s = [Host() for _ in range(count)], Tasks(), 0.0
+        self.streams, self.writes = streams.Streams(self, "a", self.put), []
+
+    def ranked(self, *_):
+        return self.hosts
+
+    def is_slow_or_hung(self, host):
+        return host.is_hung()
+
+    async def put(self, host, chunks):
+        host.requests.append(request := (list(chunks), asyncio.Future()))
+        try:
+            await request[1]
+        finally:
+            host.requests = [each for each in host.requests if each is not request]
+
+    async def offer(self, count):
+        first = len(self.writes)
+        self.writes += [asyncio.create_task(self.streams.store({n: BLOCK})) for n in range(first, first + count)]
+        await self.pass_time(0)
+
+    async def pass_time(self, seconds, answering=()):
+        self.now_s += seconds
+        for host in [host for host in answering if host.requests]:
+            host.answer()
+        for turn in range(40):
+            await asyncio.sleep(0)
+            if turn == 20:
+                self.streams._advance()  # as its timer would
+
+    def are_stored(self):
+        return all(write.done() and not write.exception() for write in self.writes)
+
+
+@pytest.fixture
+async def site_of(monkeypatch):
+    sites = []
+    monkeypatch.setattr(streams, "now_s", lambda: sites[0].now_s)
+    monkeypatch.setattr(streams, "until_hung", lambda hosts: hosts[0].hung.wait())
+    yield lambda count: sites.append(Site(count)) or sites[0]
+    await sites[0].background.close()
+
+
+@pytest.mark.parametrize(("blocks", "servers"), [(1, 1), (4, 2), (16, 4), (300, 8)])
+async def test_the_more_a_node_writes_the_more_servers_it_uses_and_each_block_is_sent_once(site_of, blocks, servers):
+    await (site := site_of(15)).offer(blocks)
+    while not site.are_stored():
+        await site.pass_time(1, site.hosts)
+    assert sum(bool(host.stored) for host in site.hosts) == servers
+    assert sorted(block for host in site.hosts for block in host.stored) == list(range(blocks))
+
+
+@pytest.mark.parametrize("servers", [4, 15])
+async def test_a_server_that_never_answers_does_not_set_the_pace(site_of, servers):
+    await (site := site_of(servers)).offer(31)
+    while not site.are_stored():
+        await site.pass_time(1, site.hosts[1:])
+    assert site.now_s == 11 and not site.hosts[0].requests
+
+
+async def test_a_slow_server_gives_way_to_another(site_of):
+    await (site := site_of(15)).offer(60)
+    for second in range(1, 6):
+        await site.pass_time(1, site.hosts[second < 5 :])
+    assert [len(host.requests) for host in site.hosts[:6]] == [0, 1, 1, 1, 1, 0]
+
+
+async def test_nothing_is_repeated_while_a_cut_waits_for_its_turn_at_every_server(site_of):
+    await (site := site_of(15)).offer(2)
+    await site.pass_time(100)
+    assert sum(len(host.requests) for host in site.hosts) == 2
+
+
+async def test_a_prompt_server_gets_several_large_requests(site_of):
+    await (site := site_of(1)).offer(40)
+    await site.pass_time(0.01, site.hosts)
+    assert [len(chunks) for chunks, _ in site.hosts[0].requests] == [8, 8, 8]
+
+
+async def test_a_block_fails_only_once_every_server_has_refused_it(site_of):
+    await (site := site_of(6)).offer(1)
+    for host in site.hosts:
+        assert not site.writes[0].done()
+        host.answer(StoreError("no", "full" if host is site.hosts[3] else "unreachable"))
+        await site.pass_time(5)
+    assert (await failure(site.writes[0])).code == "full"
+
+
+async def test_a_fenced_write_is_tried_nowhere_else(site_of):
+    await (site := site_of(6)).offer(1)
+    site.hosts[0].answer(StoreError("no", "fenced"))
+    assert (await failure(site.writes[0])).code == "fenced" and not any(host.requests for host in site.hosts)
+
+
+async def test_a_block_at_a_hung_server_is_offered_to_one_that_was_away_until_that_takes_it(site_of):
+    await (site := site_of(2)).offer(1)
+    site.hosts[0].hung.set()
+    for error in (StoreError("away"), StoreError("away"), None):
+        await site.pass_time(5)
+        site.hosts[1].answer(error)
+        await site.pass_time(0)
+    assert site.are_stored() and not site.hosts[0].requests
+
+
+@pytest.fixture
+async def wide(tmp_path):
+    async with Stores(tmp_path, ["a"], servers=5, lease_s=600) as stores:
+        yield stores
+
+
+@pytest.fixture
+def asked(monkeypatch):
+    """The servers and requests of this process's calls."""
+    calls = []
+
+    def noting(method):
+        return lambda server, request, *more, **how: (
+            calls.append((server, request)) or method(server, request, *more, **how)
+        )
+
+    monkeypatch.setattr(Server, "promptly", lambda server, call: call)  # a busy machine then causes no second try
+    for name in ("call", "fetch", "stream"):
+        monkeypatch.setattr(Server, name, noting(getattr(Server, name)))
+    return calls
+
+
+async def write_memory(client, sizes):
+    writer, data, digests = client.writer("a", CUT), list(map(os.urandom, sizes)), []
+    chunks = iter(data)
+    with ThreadPoolExecutor(1) as threads:
+        while done := await writer.put_some(chunks, threads):
+            digests += [digest for digest, _ in done]
+    await writer.sync()
+    return dict(zip(digests, data, strict=True))
+
+
+async def test_a_nodes_memory_is_written_with_no_question_and_read_with_one(wide, asked):
+    chunks = await write_memory(wide.client("a"), [100_000] * 64)
+    assert not any(isinstance(request, Claim | Locate) for _, request in asked)
+    written_to = {server.index for server, _ in asked}
+    asked.clear()
+    reader = wide.client("a").reader()
+    assert list(map(bytes, await asyncio.gather(*map(reader.get, chunks)))) == list(chunks.values())
+    assert Counter(type(request) for _, request in asked)[Locate] == 1
+    reads = [server.index for server, request in asked if isinstance(request, Get)]
+    assert set(reads) <= written_to and len(reads) <= 3 * len(written_to)
+
+
+async def test_a_cut_outlasts_a_server_that_stops_answering(wide):
+    client = wide.client("a")
+    wide.pause("a", stopped := client._fleet.ranked("a", client._fleet.pack_key)[0].index)
+    chunks = await write_memory(client, [MAX_CHUNK_BYTES] * 6)
+    wide.kill("a", stopped)
+    await assert_readable(wide.client("a"), chunks)
+
+
+async def test_a_library_that_another_node_has_written_is_not_written_again(wide):
+    library = os.urandom(1 << 20)
+    for job in "123456":
+        writer = wide.client("a").writer("a", Hold(job, 1, 1))
+        await writer.put(library)
+        await writer.sync()
+    assert len(wide.blobs("a")) <= 2  # a server that is slow to answer may be passed over
