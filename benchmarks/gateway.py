@@ -1,6 +1,6 @@
 """Times the path between sites on loopback: sealed frames through two gateways, beside a direct connection.
 
-.venv/bin/python benchmarks/gateway.py [--streams 4] [--seconds 3]
+.venv/bin/python benchmarks/gateway.py [--streams 4] [--seconds 3] [--copy] [--mb-s 400]
 """
 
 import argparse
@@ -23,9 +23,11 @@ from towline.net.link import TAG_BYTES, Cipher
 from towline.net.network import Network
 from towline.protocol.base import Endpoint
 from towline.protocol.identity import Identity
+from towline.protocol.transfers import Bulk, Urgency
 
 FRAME_BYTES = 128 << 10
-PINGS = 5000
+PINGS = 500
+SO_MAX_PACING_RATE = 47
 
 
 def free_address():
@@ -33,7 +35,7 @@ def free_address():
         return f"127.0.0.1:{sock.getsockname()[1]}"
 
 
-def link_for(home, site, address, listening):
+def link_for(home, site, address, listening, bulk=None):
     """A blocking link, from one end or the other."""
 
     async def get():
@@ -44,7 +46,7 @@ def link_for(home, site, address, listening):
                 return await arrived.get()
         while True:
             try:
-                return await network.dial(Endpoint("far", address))
+                return await network.dial(Endpoint("far", address), bulk=bulk)
             except OSError:
                 await asyncio.sleep(0.05)
 
@@ -63,8 +65,9 @@ def receive(home, address):
     link.sock.sendall(b"ok")
 
 
-def send(home, site, address, seconds, turn, together, results):
-    link, trips_s = link_for(home, site, address, listening=False), []
+def send(home, site, address, args, turn, together, results):
+    bulk, trips_s = Bulk(Urgency.MOVE, is_paced=False) if args.copy else None, []
+    link = link_for(home, site, address, listening=False, bulk=bulk)
     together.wait()
     with turn:
         for _ in range(PINGS):
@@ -73,10 +76,12 @@ def send(home, site, address, seconds, turn, together, results):
             link.sock.recv(8, socket.MSG_WAITALL)
             trips_s.append(time.perf_counter() - start_s)
     link.sock.sendall(b"bulkbulk")
+    if args.mb_s:
+        link.sock.setsockopt(socket.SOL_SOCKET, SO_MAX_PACING_RATE, round(args.mb_s * 1e6 / args.streams))
     cipher, sealed, plain = Cipher(link.send_key), bytearray(FRAME_BYTES + TAG_BYTES), os.urandom(FRAME_BYTES)
     together.wait()
     start_s, frames = time.perf_counter(), 0
-    while time.perf_counter() - start_s < seconds:
+    while time.perf_counter() - start_s < args.seconds:
         cipher.seal_into(plain, sealed)
         link.sock.sendall(sealed)
         frames += 1
@@ -85,20 +90,27 @@ def send(home, site, address, seconds, turn, together, results):
     results.put((statistics.median(trips_s), frames * FRAME_BYTES / (time.perf_counter() - start_s)))
 
 
-def measure(home, site, streams, seconds):
+def measure(home, site, args):
+    streams = args.streams
     results, turn, together = multiprocessing.Queue(), multiprocessing.Lock(), multiprocessing.Barrier(streams)
     for address in [free_address() for _ in range(streams)]:
         multiprocessing.Process(target=receive, args=(home, address), daemon=True).start()
-        arguments = (home, site, address, seconds, turn, together, results)
+        arguments = (home, site, address, args, turn, together, results)
         multiprocessing.Process(target=send, args=arguments, daemon=True).start()
     trips_s, rates = zip(*(results.get(timeout=120) for _ in range(streams)), strict=True)
     return statistics.median(trips_s), sum(rates)
+
+
+def cpu_s(gateways):
+    return statistics.mean(sum(psutil.Process(gateway.pid).cpu_times()[:2]) for gateway in gateways)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--streams", type=int, default=4)
     parser.add_argument("--seconds", type=float, default=3.0)
+    parser.add_argument("--copy", action="store_true", help="mark the streams as a copy between stores")
+    parser.add_argument("--mb-s", type=float, help="of all streams together; by default, as fast as they can")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
         home = describe_local(Path(directory), ["near", "far"], gateways=1)
@@ -108,10 +120,11 @@ def main():
         gateways = [service.start(home) for service in services(home.deployment) if service.kind == "gateway"]
         try:
             for label, site in (("direct", "far"), ("through two gateways", "near")):
-                trip_s, bytes_s = measure(home.path, site, args.streams, args.seconds)
+                before_s = cpu_s(gateways)
+                trip_s, bytes_s = measure(home.path, site, args)
                 print(f"{label}: round trip {trip_s * 1e6:.0f} us, {bytes_s / 1e9:.2f} GB/s")
-            cpu_s = statistics.mean(sum(psutil.Process(gateway.pid).cpu_times()[:2]) for gateway in gateways)
-            print(f"each gateway used at most {cpu_s / args.seconds / (bytes_s / 1e9):.2f} cores per GB/s")
+            spent_s = cpu_s(gateways) - before_s
+            print(f"each gateway used at most {spent_s / args.seconds / (bytes_s / 1e9):.2f} cores per GB/s")
         finally:
             for gateway in gateways:
                 gateway.terminate()

@@ -16,6 +16,7 @@ from collections.abc import Mapping
 
 from towline.host.clock import now_s
 from towline.net.sockets import favour_bursts, favour_throughput
+from towline.site.gateway.gathering import Gathering
 from towline.site.gateway.outflow import Flow
 
 _PIPE_BYTES = 512 << 10
@@ -29,9 +30,10 @@ log = logging.getLogger(__name__)
 class _End:
     """One socket of a pair, and the bytes that have been read from it but not yet written to the other."""
 
-    def __init__(self, sock: socket.socket, flow: Flow | None) -> None:
+    def __init__(self, sock: socket.socket, flow: Flow | None, is_copy: bool) -> None:
         self.sock, self.fd = sock, sock.fileno()
         self.flow = flow  # if what is read from it is a copy on its way to another site
+        self.gathering = Gathering(sock) if is_copy and not (flow and flow.is_paced) else None
         self.other = self
         self.pending = _NOTHING
         self.finished = False  # nothing more will be read
@@ -48,17 +50,18 @@ class Pump:
         self._arrivals: queue.SimpleQueue[tuple[_End, _End]] = queue.SimpleQueue()
         self._held: dict[_End, None] = {}  # they have bytes that their flows may not write yet
         self._retry_at_s = 0.0
+        self._gathering: set[Gathering] = set()
         self._doorbell = os.eventfd(0, os.EFD_CLOEXEC | os.EFD_SEMAPHORE)
         self._epoll.register(self._doorbell, select.EPOLLIN)
         threading.Thread(target=self._run_or_exit, name="pump", daemon=True).start()
 
     def join(self, first: socket.socket, second: socket.socket, flows: Mapping[socket.socket, Flow] = {}) -> None:
-        """Takes both sockets over, and closes them when they are done. `flows` limit what is written to either."""
+        """Takes both sockets over, and closes them when they are done. A copy has `flows`, which limit its writes."""
         for sock in (first, second):
             (favour_throughput if sock in flows and not flows[sock].is_paced else favour_bursts)(sock)
         with contextlib.suppress(PermissionError):  # past the account's allowance; the next pair tries again
             fcntl.fcntl(self._inlet, fcntl.F_SETPIPE_SZ, _PIPE_BYTES)
-        self._arrivals.put((_End(first, flows.get(second)), _End(second, flows.get(first))))
+        self._arrivals.put((_End(first, flows.get(second), bool(flows)), _End(second, flows.get(first), bool(flows))))
         os.eventfd_write(self._doorbell, 1)
 
     def _run_or_exit(self) -> None:
@@ -71,7 +74,8 @@ class Pump:
 
     def _run(self) -> None:
         while True:
-            for fd, events in self._epoll.poll(_RETRY_S if self._held else None):
+            wait_s = self._stop_late_gatherings() if self._gathering else None
+            for fd, events in self._epoll.poll(_RETRY_S if self._held else wait_s):
                 if end := self._ends.get(fd):
                     self._serve(end, events)
                 elif fd == self._doorbell:
@@ -82,6 +86,14 @@ class Pump:
                     self._watch(first)
             if self._held and now_s() >= self._retry_at_s:
                 self._retry_held()
+
+    def _stop_late_gatherings(self) -> float | None:
+        """Returns the time until the next is late."""
+        now = now_s()
+        for gathering in [each for each in self._gathering if each.until_s <= now]:
+            self._gathering.remove(gathering)
+            gathering.stop()
+        return min((each.until_s - now for each in self._gathering), default=None)
 
     def _retry_held(self) -> None:
         """The end that has been held longest goes first, and writes for as long as its flow allows."""
@@ -122,6 +134,8 @@ class Pump:
             return True
         if end.flow:
             end.flow.outflow.note_written(end.flow, piped_bytes)
+        if end.gathering and end.gathering.note_passed(piped_bytes, now_s()):
+            self._gathering.add(end.gathering)
         try:
             while piped_bytes:
                 piped_bytes -= os.splice(self._outlet, end.other.fd, piped_bytes, flags=_FLAGS)
