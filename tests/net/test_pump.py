@@ -73,3 +73,14 @@ def test_copies_that_are_paced_or_held_back_arrive_whole():
             threads.submit(_send, source, data := chance.randbytes(5 << 20))
             arrivals.append((threads.submit(_receive, sink), data))
         assert all(arrival.result() == data for arrival, data in arrivals)
+
+
+def test_the_last_bytes_of_each_reply_leave_though_they_are_too_few_to_wake_the_pump():
+    pump, chance = Pump(), random.Random(1)
+    with ThreadPoolExecutor(1) as threads, contextlib.ExitStack() as stack:
+        ends = _through(pump, stack, lambda sock: {sock: Flow(Outflow(), sock, Bulk(Urgency.MOVE, is_paced=False))})
+        for source, sink in (ends, ends[::-1]):
+            reader = stack.enter_context(sink.makefile("rb"))
+            for size_bytes in (4 << 20) + 1, 1, 100_000, 3 << 20, 20:
+                threads.submit(source.sendall, data := chance.randbytes(size_bytes))
+                assert reader.read(size_bytes) == data

@@ -63,3 +63,30 @@ async def test_a_connection_outlives_a_caller_that_gives_up():
     dialler.dials[0].set_result(Line())
     await asyncio.sleep(0.01)
     assert dialler.connections.count_idle() == 1
+
+
+async def test_a_burst_of_callers_is_dialled_for_only_while_some_still_wait():
+    dialler = Dialler()
+    waiting = await dialler.callers(24)
+    dialler.dials[0].set_result(line := Line())
+    await waiting.pop(0)
+    assert len(dialler.dials) <= 5
+    while waiting:
+        dialler.connections.give_back(line)
+        await waiting.pop(0)
+    await asyncio.sleep(0.01)
+    for dial in dialler.dials[1:]:
+        dial.set_result(Line())
+    await asyncio.sleep(0.01)
+    assert dialler.connections.dials == 0 and len(dialler.dials) == 5
+
+
+async def test_callers_that_keep_coming_do_not_keep_the_first_waiting_for_a_dead_server():
+    dialler = Dialler()
+    first = await dialler.callers(24)
+    for failed in range(4):
+        await dialler.callers(1)
+        dialler.dials[failed].set_exception(TimeoutError())
+    assert {type(each) for each in await asyncio.gather(*first, return_exceptions=True)} == {TimeoutError}
+    for dial in dialler.dials[4:]:
+        dial.set_result(Line())

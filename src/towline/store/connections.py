@@ -1,7 +1,8 @@
 """The streams (`wire.py`) that are kept open to one store server, and the lanes that keep a stream busy.
 
-A new one through two gateways takes eight round trips, in which an open one carries eight calls. So a caller that finds
-none idle takes whichever comes first: the one that is dialled for it, or one that another caller has finished with.
+A new one takes several round trips, and as much CPU as tens of megabytes that an open one carries. So a caller that
+finds none idle takes whichever comes first: a new one, or one that another caller has finished with. Only a few are
+dialled at a time, and only while somebody still waits.
 """
 
 import asyncio
@@ -15,8 +16,10 @@ from towline.host.clock import now_s
 from towline.host.tasks import Tasks
 from towline.store.wire import Wire
 
-IDLE_S = 60.0  # how long a connection is kept for reuse
+IDLE_S = 60.0  # how long a stream is kept for reuse
+KEPT_S, _MOST_KEPT = 600.0, 8  # the last ones stay for longer, which is past the next periodic cut
 _MOST_IDLE = 48
+_DIALS_AT_ONCE = 4  # for callers that wait
 
 
 class Connections:
@@ -24,11 +27,11 @@ class Connections:
         self._dial, self._background = dial, background
         self._idle: deque[tuple[Wire, float]] = deque()  # with when each was last used, oldest first
         self._waiting: dict[asyncio.Future[Wire], None] = {}  # in order
-        self.dials = 0
+        self.dials = self._failures = 0  # the failures are those in a row
         self._given_back_at_s = -math.inf
 
     def count_idle(self) -> int:
-        while self._idle and now_s() - self._idle[0][1] > IDLE_S:
+        while self._idle and now_s() - self._idle[0][1] > (IDLE_S if len(self._idle) > _MOST_KEPT else KEPT_S):
             self._idle.popleft()[0].close()
         return len(self._idle)
 
@@ -42,7 +45,7 @@ class Connections:
             return (self._idle.popleft() if oldest else self._idle.pop())[0]
         turn: asyncio.Future[Wire] = asyncio.get_running_loop().create_future()
         self._waiting[turn] = None
-        self.open(len(self._waiting))
+        self._dial_for_waiting()
         try:
             return await turn
         except asyncio.CancelledError:
@@ -74,16 +77,28 @@ class Connections:
         while self._idle:
             self._idle.pop()[0].close()
 
+    def _dial_for_waiting(self) -> None:
+        self.open(min(len(self._waiting), _DIALS_AT_ONCE))
+
     async def _add_one(self) -> None:
         try:
-            self.give_back(await self._dial(), is_new=True)
+            wire = await self._dial()
         except BaseException as error:
-            if len(self._waiting) >= self.dials and (turn := self._next_turn()):  # no other dial is left for it
-                turn.set_exception(error if isinstance(error, OSError) else ConnectionError("the dial was broken off"))
+            self.dials, self._failures = self.dials - 1, self._failures + 1
+            self._fail_waiting(error if isinstance(error, OSError) else ConnectionError("the dial was broken off"))
             if not isinstance(error, OSError):
                 raise
-        finally:
-            self.dials -= 1
+        else:
+            self.dials, self._failures = self.dials - 1, 0
+            self.give_back(wire, is_new=True)
+            self._dial_for_waiting()
+
+    def _fail_waiting(self, error: OSError) -> None:
+        """One caller fails if no dial is left for it. All do once there is little hope, or each would wait in turn."""
+        is_hopeless = not self.dials or self._failures >= _DIALS_AT_ONCE
+        for _ in range(len(self._waiting) if is_hopeless else len(self._waiting) > self.dials):
+            if turn := self._next_turn():
+                turn.set_exception(error)
 
     def _next_turn(self) -> asyncio.Future[Wire] | None:
         while self._waiting:

@@ -6,7 +6,7 @@
   does one that would exceed the limits below. For a large reply the server sends a ticket, which the caller shows on a
   stream.
 - While a server works on any call it speaks at least twice a second, and says how its disk is. An idle connection is
-  silent, and has no timer but the one that closes it.
+  silent, and is kept for KEPT_S.
 
 `server/shared_connection.py` is the other end.
 """
@@ -25,9 +25,9 @@ from towline.net.frame_protocol import FrameProtocol
 from towline.net.link import Link
 from towline.protocol.store import BULK_BYTES, Roster
 from towline.store.api import Data, ErrorCode, digest_of
+from towline.store.connections import KEPT_S
 from towline.store.wire import MAX_CHUNKS, WIRE_VERSION, DiskState, Header, Take
 
-IDLE_S = 600.0  # how long a caller keeps the connection without using it
 MAX_CALLS, MAX_REQUEST_BYTES = 1024, 8 << 20  # that one connection has under way
 _MAX_BODY_BYTES = 512 << 10  # a request with MAX_DIGESTS digests fits
 _FULL_FRAME_BYTES, _MAX_FRAME_BYTES = 128 << 10, 2 << 20
@@ -143,7 +143,7 @@ class SharedConnection(SharedEnd):
         self._is_retired = False
 
     def is_usable(self) -> bool:
-        if now_s() > self._used_at_s + IDLE_S and not self._calls:
+        if now_s() > self._used_at_s + KEPT_S and not self._calls:
             self.retire()
         return not (self.is_closed or self._is_retired)
 

@@ -62,7 +62,7 @@ from towline.protocol.store import (
 )
 from towline.protocol.transfers import Urgency
 from towline.store.api import MAX_CHUNK_BYTES, StoreError
-from towline.store.connections import IDLE_S
+from towline.store.connections import KEPT_S
 from towline.store.fleet import Fleet
 from towline.store.remote import Server
 from towline.store.server.arrivals import Arrivals
@@ -192,7 +192,7 @@ class Requests:
             if (link.peer.role, link.peer.site) == ("proxy", self._site):
                 wire.keep_senders_back()
             while True:
-                header = await wire.next_request(2 * IDLE_S)
+                header = await wire.next_request(2 * KEPT_S)
                 if not await self._large_replies.send(header, wire):
                     await self._serve_one(wire, header)
 

@@ -15,8 +15,8 @@ from towline.net.link import Link
 from towline.protocol.identity import Identity
 from towline.protocol.store import Roster
 from towline.store.api import Data, ErrorCode, StoreError, digest_of
+from towline.store.connections import KEPT_S
 from towline.store.shared_connection import (
-    IDLE_S,
     MAX_CALLS,
     MAX_REQUEST_BYTES,
     Frame,
@@ -136,9 +136,9 @@ class AnsweringEnd(SharedEnd):
     async def run(self) -> None:
         """Returns once the connection has ended. The calls that are under way are then cancelled."""
         try:
-            while self.is_open and (self._calls or now_s() < self._heard_at_s + 2 * IDLE_S):
+            while self.is_open and (self._calls or now_s() < self._heard_at_s + 2 * KEPT_S):
                 with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(IDLE_S):
+                    async with asyncio.timeout(KEPT_S):
                         await self._ended.wait()
         finally:
             self.close()
@@ -199,7 +199,7 @@ class AnsweringEnd(SharedEnd):
                 self.close()
         elif self._calls or self._filled:  # a request may take long to arrive, too
             self._flush()
-        return bool(self._is_blocked or self._calls or (self._filled and now_s() < self._heard_at_s + IDLE_S))
+        return bool(self._is_blocked or self._calls or (self._filled and now_s() < self._heard_at_s + KEPT_S))
 
     def pause_writing(self) -> None:
         """A caller that does not read its replies gets no more requests in, and is soon cut off."""
