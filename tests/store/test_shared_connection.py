@@ -163,6 +163,22 @@ async def test_a_ticket_serves_only_the_caller_that_was_given_it(store):
     assert collected == [False] and not store.large_replies._waiting
 
 
+async def test_a_reply_that_is_collected_too_late_is_made_again_and_the_wait_is_no_silence(store):
+    store.silence_s = 0.2
+    await store.start()
+    store.silence_s, dial, shared = 60.0, store.dial, store.server._shared.if_open()
+
+    async def slow_dial(*args, **options):
+        while store.large_replies._waiting:
+            await asyncio.sleep(0.01)
+        await asyncio.sleep(0.6)
+        return await dial(*args, **options)
+
+    store.dial, chunk = slow_dial, chunk_of("read", BULK_BYTES)
+    assert await store.server.fetch(Ask(name="read", chunk_bytes=BULK_BYTES)) == {digest_of(chunk): chunk}
+    assert store.asked == ["", "read", "read"] and shared.is_usable()
+
+
 async def test_calls_beyond_the_limit_take_streams(store):
     calls = [store.start(name="held", waits=True) for _ in range(MAX_CALLS + 2)]
     await store.has_been_asked(len(calls))

@@ -15,7 +15,7 @@ import asyncio
 import itertools
 import math
 from collections.abc import Awaitable, Callable, Sequence
-from typing import Annotated, Literal
+from typing import Annotated, Literal, TypeVar
 
 import msgspec
 
@@ -34,6 +34,7 @@ _FULL_FRAME_BYTES, _MAX_FRAME_BYTES = 128 << 10, 2 << 20
 _TICK_S = 0.4
 _DIAL_AGAIN_S = 2.0
 
+T = TypeVar("T")
 # From the caller: "call" and "cancel". The body of a "ticket" is the ticket, and "broken" has none.
 Kind = Literal["call", "cancel", "reply", "ticket", "broken"]
 NO_BODY = msgspec.Raw(msgspec.msgpack.encode(None))
@@ -137,7 +138,7 @@ class SharedConnection(SharedEnd):
         self.was_closed_here = False
         self._numbers = itertools.count()
         self._calls: dict[int, asyncio.Future[tuple[Note, Header]]] = {}
-        self._request_bytes = self._silent_ticks = 0
+        self._request_bytes = self._silent_ticks = self._unanswered = 0
         self._roster: Roster | None = None
         self._used_at_s = now_s()
         self._is_retired = False
@@ -163,9 +164,6 @@ class SharedConnection(SharedEnd):
         """Raises OSError. `collect` is given the ticket of a large reply. Ask `has_room` first."""
         if self.is_closed:
             raise ConnectionError(f"the connection to {self.peer} has ended")
-        if not self._calls:
-            self._silent_ticks, self.silent_since_s = 0, now_s()
-            self._keep_ticking()
         number, size_bytes = next(self._numbers), len(body) + sum(map(len, chunks))
         self.say("call", number, msgspec.Raw(body), chunks)
         answer: asyncio.Future[tuple[Note, Header]] = self._loop.create_future()
@@ -173,7 +171,7 @@ class SharedConnection(SharedEnd):
         self._request_bytes += size_bytes
         is_over = False
         try:
-            note, header = await answer
+            note, header = await self._while_expecting(answer)
             if header.ticket:
                 return await collect(header.ticket)
             is_over = True
@@ -183,7 +181,7 @@ class SharedConnection(SharedEnd):
             if not is_over:
                 self.say("cancel", number)
             if not self._calls:
-                self.silent_since_s, self._used_at_s = math.inf, now_s()
+                self._used_at_s = now_s()
                 if self._is_retired:
                     self.close()
         if note.kind != "reply":
@@ -191,6 +189,19 @@ class SharedConnection(SharedEnd):
         if note.chunks:
             take({digest_of(chunk): chunk for chunk in note.chunks})
         return header
+
+    async def _while_expecting(self, answer: Awaitable[T]) -> T:
+        """Only then does silence count. A server has no more to say of a call once it has sent a ticket."""
+        if not self._unanswered:
+            self._silent_ticks, self.silent_since_s = 0, now_s()
+            self._keep_ticking()
+        self._unanswered += 1
+        try:
+            return await answer
+        finally:
+            self._unanswered -= 1
+            if not self._unanswered:
+                self.silent_since_s = math.inf
 
     def _hear(self, frame: Frame) -> None:
         self._on_heard(frame.lag_s, frame.hung_s)
@@ -207,14 +218,14 @@ class SharedConnection(SharedEnd):
 
     def _note_life(self) -> None:
         self._silent_ticks = 0
-        if self._calls:
+        if self._unanswered:
             self.silent_since_s = now_s()
 
     def _tick(self) -> bool:
         self._silent_ticks += 1
-        if self._calls and self._silent_ticks > self._most_silent_ticks:
+        if self._unanswered and self._silent_ticks > self._most_silent_ticks:
             self._fail(TimeoutError, f"{self.peer} fell silent")
-        return bool(self._calls)
+        return bool(self._unanswered)
 
     def leave(self) -> None:
         """For one that leads through a gateway which hangs."""
