@@ -1,9 +1,11 @@
 """Marks each test with its tier, by its path. `scripts/test -m unit` is the quick run."""
 
 import os
+import shutil
 from pathlib import Path
 
 import hypothesis
+import pytest
 
 pytest_plugins = ["tests.support.order", "tests.support.progress"]
 collect_ignore = ["known_issues/test_cases.py"]  # none of them can fail, so they run only when they are named
@@ -45,3 +47,22 @@ def tier_of(path):
 
 def pytest_itemcollected(item):
     item.add_marker(tier_of(item.path))
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_fixture_setup(fixturedef, request):
+    """The folders of a module's fixtures go with it, as a test's do. Those of one run would fill 20 GB."""
+    if fixturedef.scope != "module" or "tmp_path_factory" not in fixturedef.argnames:
+        return (yield)
+    top, failed_before = request.getfixturevalue("tmp_path_factory").getbasetemp(), request.session.testsfailed
+    older, made = set(top.iterdir()), set()
+
+    def remove():
+        for folder in made if request.session.testsfailed == failed_before else ():
+            shutil.rmtree(folder, ignore_errors=True)
+            folder.mkdir(exist_ok=True)  # so that no later fixture gets its name
+
+    request.addfinalizer(remove)  # before the fixture adds its own, so that this runs after it
+    value = yield
+    made.update(set(top.iterdir()) - older)
+    return value

@@ -12,7 +12,8 @@ import pytest
 
 from tests.end_to_end.test_directives_against_slurm import NOT_ASKED_FOR, OF_THE_CLUSTER
 from tests.support.lab import wait_until
-from tests.support.slurm import needs_slurm, slurm_clusters
+from tests.support.slurm import slurm_clusters
+from tests.support.slurm_answers import answer_of_slurm
 from towline.batch.arrays import parse_array
 from towline.batch.directives import directives_in, read_directives
 from towline.batch.launchers.launcher_flags import Allocation, CannotHonour, read_request
@@ -96,7 +97,7 @@ def by_towline(probe):
 def by_slurm(directory):
     variables = dict(line.split("=", 1) for line in (directory / "variables").read_text().splitlines())
     files = {re.sub(r"-\d+", "", name) for name in os.listdir(directory)} - {"job", "variables", "ranks"}
-    return compared(variables), files, list(map(int, (directory / "ranks").read_text().split()))
+    return compared(variables), sorted(files), list(map(int, (directory / "ranks").read_text().split()))
 
 
 def test_every_row_has_a_probe():
@@ -110,11 +111,9 @@ def test_what_cannot_be_honoured_is_refused_by_name(probe):
         by_towline(probe)
 
 
-@needs_slurm
-def test_each_option_changes_the_same_variables_files_and_ranks(tmp_path, monkeypatch):
-    monkeypatch.setenv("TZ", "IST-5:30")
+def under_slurm(tmp_path):
     (tmp_path / "hosts").write_text("n1\n")
-    folders, differences = {probe: tmp_path / f"probe{index}" for index, probe in enumerate([*PROBES, WRAP])}, {}
+    folders = {probe: tmp_path / f"probe{index}" for index, probe in enumerate([*PROBES, WRAP])}
     with slurm_clusters(tmp_path, ["a"], nodes=6, settings=SETTINGS) as clusters, ThreadPoolExecutor(4) as pool:
         slurm = clusters["a"]
 
@@ -129,8 +128,15 @@ def test_each_option_changes_the_same_variables_files_and_ranks(tmp_path, monkey
         for together in [*([each] for each in alone), [each for each in folders if each not in alone]]:
             list(pool.map(submit, together))
             wait_until(lambda: not slurm.run("squeue", "-h"), what="the probes' ends", timeout_s=300)
-    for probe, folder in folders.items():
-        (wanted, wanted_files, wanted_ranks), (variables, files, ranks) = by_slurm(folder), by_towline(probe)
+    return {probe: by_slurm(folder) for probe, folder in folders.items()}
+
+
+def test_each_option_changes_the_same_variables_files_and_ranks(tmp_path, monkeypatch):
+    monkeypatch.setenv("TZ", "IST-5:30")
+    question = [PROBES, WRAP, SCRIPT, SETTINGS, OF_THE_CLUSTER.pattern, UNCOMPARED.pattern, sorted(NOT_ASKED_FOR)]
+    answers, differences = answer_of_slurm("options", question, lambda: under_slurm(tmp_path)), {}
+    for probe, (wanted, names, wanted_ranks) in answers.items():
+        wanted_files, (variables, files, ranks) = set(names), by_towline(probe)
         ranks[1:] = [real if ours is None else ours for ours, real in zip(ranks, wanted_ranks, strict=True)][1:]
         if (variables, files, ranks) != (wanted, wanted_files, wanted_ranks):
             differences[probe] = (variables.items() ^ wanted.items(), files ^ wanted_files, ranks, wanted_ranks)

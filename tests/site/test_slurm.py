@@ -29,15 +29,17 @@ def test_a_job_moves_between_two_clusters_and_a_wider_one_spans_them(directory):
     with slurm_clusters(directory, ["east", "west"]) as clusters:
         home = deploy(directory / "home", clusters)
         with Client(home.path) as client:
-            job, expected = halo_job(directory / "input", ranks=4, run_s=20)
+            job, expected = halo_job(directory / "input", ranks=4, run_s=2, hold=(hold := directory / "gate/hold"))
             (moved,) = client.submit(job)
             wait_until(lambda: client.status(moved).checkpoints, 120, "a checkpoint")
             first = next(iter(client.status(moved).incarnations[-1].sites))
             clusters[first].run("sbatch", "-N2", "--exclusive", "-p", "high", "-o", "/dev/null", "--wrap", "sleep 600")
+            wait_until(lambda: first not in client.status(moved).incarnations[-1].sites, 300, "the move")
+            hold.unlink()
             (status,) = client.wait([moved], 300)
             assert (status.state, b"".join(client.logs(moved))) == ("completed", expected)
             assert first not in status.incarnations[-1].sites and status.incarnations[-1].resumed_from
-            assert "PREEMPTED" in clusters[first].jobs().values()
+            wait_until(lambda: "PREEMPTED" in clusters[first].jobs().values(), what="the end of the pilot")
 
             clusters[first].run("scancel", "--name=wrap")
             job, expected = halo_job(directory / "input", ranks=8, run_s=2)

@@ -1,0 +1,47 @@
+# A CI that is quick and does not fail by chance
+
+At `deaa6be6` the check took 35 to 56 minutes on 32 cores, and refused about one change in three for no fault of that change. Steadiness came first:
+a slow run costs minutes, and a chance failure costs the whole run and the trust in the next one. No test is run again automatically, since a test that
+passes on its second try has often found a real race.
+
+One refusal in three is about 1 in 8,000 for each test with real processes, so repeating a test finds little. Instead the whole suite was run with 20 workers
+beside other work, at a load of 60 to 125 on 32 cores, and each failure was traced. Then each kind of cause was looked for elsewhere.
+
+## Order
+
+| Option | Result |
+|---|---|
+| `worksteal` with 11 workers, upgrade tests first | 35 to 56 minutes. It deals out contiguous blocks, so one worker began with all upgrade tests. |
+| A scheduler of our own: longest first, admitted by cores | 16 minutes, in an earlier build whose code was not kept. One run stalled past 99% on an idle machine. An xdist worker starts a test only once it knows the next, which makes admission easy to get wrong; that this was the cause is a guess. |
+| `load`, one test at a time | Every worker sets up every module's shared lab, and a test follows other tests in each run. The labs' folders took 30 GB before half of the run was over. |
+| Strictly longest first | Not run. The long tests are labs that use up to three cores, so all would overload the machine together, and the end would leave it idle. |
+| **`loadgroup` over batches, spread by cost** | Chosen. See `tests/support/order.py`. It is stock xdist, and a test follows the same tests in every run. |
+
+The linters run beside the tests, and the downloads of `scripts/setup` beside each other. Each release is still built by the first test that needs it: that is about
+1% of the work, and since the upgrade tests are spread out, few wait for it.
+
+## Limits on waits
+
+"Fail when nothing has progressed" needs a measure of progress for each of several hundred waits. Raising every limit would have weakened some tests without a word, since a limit of
+60 s also shows that nothing waited out a `patience_s` of 90. So `Patience` subtracts the time in which the kernel kept some task waiting for a processor or a disk. On an idle machine
+each limit is what it was.
+
+A time-out of `pytest-timeout` is an exception, which a task can swallow, and pytest lifts it from a failed test before its fixtures end. So either could hang a run for good.
+`tests/support/progress.py` ends such a worker with its stacks.
+
+## Causes that were found
+
+| Test | Cause | Change |
+|---|---|---|
+| A moved etcd replica | **The product's.** The leader judged the replica gone, read the pair, and removed the replica though it had been promoted meanwhile. It cost a second join. | It judges again after the read. `test_pairing.py` failed before. |
+| `test_server_lists.py`, 1 of 32 | The servers at one site were restarted first, and learned of the new server before its neighbour had forgotten it. The first guess, that a slow server got no chunks, was wrong: both had theirs. | The order of the restarts |
+| `test_clocks_of_legs.py` | The lab steps a new process's clock only once it has found it, by polling. | The script waits for the step, and dates one file by another. |
+| `test_cycles.py`, and five like it | A job of 7.5 s ended before the kill. | It waits for a file. |
+| One-sided calls in `fabric/` | It ran out of its 60 s at a load of about 120. | `Patience` |
+| "changed while it was being read", twice | A new hard link to the environment moves each file's change time. The upgrade tests did that to each other's releases. | Libraries that ranks load are copied. |
+| The three comparisons with a real Slurm | In earlier runs Slurm itself hung, or spread tasks otherwise, on a busy machine. | Its answers are kept, by the hash of the question. Towline's side runs as before. |
+| Two campaigns | They asserted that random faults had restored or moved something. No failure was seen this time. | They preempt pilots until that has happened. |
+| Simulations within pytest | The order of a set of strings differed from run to run, so each run tried other timings. In an earlier build a simulated user once polled a job that the test had removed. | A fixed hash seed, and that user stops. Real daemons still get random seeds. |
+
+With the seed fixed, 380 tests of the simulation were run twice: in opposite orders, and with different allocators. Each ended at the same step and time, and with the same state of its generator.
+Any change to the product still draws new timings, so a simulation can fail after a change that has nothing to do with it. But it then fails in every run.
