@@ -6,7 +6,7 @@ from tests.simulation.users import User, Wish
 from tests.support.scene import Scene
 from towline.coordinator.state import incarnations
 from towline.protocol import api
-from towline.store.server.forwarding import Forwarder
+from towline.store.server.copies.forwarding import Forwarder
 
 
 def running(scene, **wish):

@@ -17,7 +17,7 @@ from towline.protocol.base import Refusal
 from towline.protocol.deployment import Timing
 from towline.site.leases import Leases
 from towline.store.api import StoreError
-from towline.store.server.forwarding import Forwarder
+from towline.store.server.copies.forwarding import Forwarder
 from towline.store.server.roots import Roots
 
 

@@ -23,7 +23,7 @@ from towline.site.saved_state import SavedState
 from towline.store.api import StoreError, digest_of
 from towline.store.server.blobs import DiskBlobs
 from towline.store.server.chunk_store import ChunkStore
-from towline.store.server.forwarding import Forwarder
+from towline.store.server.copies.forwarding import Forwarder
 
 
 def test_a_slow_cut_with_nothing_new_to_put_does_not_stop_the_scheduler(monkeypatch):
@@ -203,6 +203,7 @@ def fail_once_the_inputs_are_destroyed(checkpoint_every_s):
     scene.until(lambda: any(gang.steps > 20 for gang in scene.gangs))
     for site in "ab":
         unmount(scene, site)
+    scene.stores.vanished.update(scene.stores.destroyed)  # they never come back
     scene.until(lambda: scene.record(job).outcome, limit_s=600)
     scene.settle()
     return scene, job

@@ -11,7 +11,7 @@ from towline.coordinator.state.storage.replication import Replication
 from towline.protocol import api
 from towline.protocol.store import Usage
 from towline.store.api import StoreError
-from towline.store.server.copying import Puller
+from towline.store.server.copies.puller import Puller
 
 
 class Rig:
@@ -86,8 +86,9 @@ def test_the_stores_tell_the_coordinator_of_a_copy_that_arrives(monkeypatch):
     told, pull = set(), Puller.pull
 
     async def slowly(puller, request):
-        await pull(puller, request)
+        holders = await pull(puller, request)
         await asyncio.sleep(TIMING.lease_s / 2)
+        return holders
 
     monkeypatch.setattr(Puller, "pull", slowly)
     monkeypatch.setattr(Replication, "note_arrivals", lambda _, site, ages_s: told.update(ages_s))

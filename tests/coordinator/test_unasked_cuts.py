@@ -7,7 +7,7 @@ from tests.simulation.world import TIMING
 from tests.support.scene import Scene
 from towline.coordinator.state.rollback import RollbackRecovery
 from towline.protocol import api
-from towline.protocol.store import OpenPacks, Pull, Put
+from towline.protocol.store import Fetch, OpenPacks, Put
 from towline.store.api import StoreError
 
 AWAY = {"coordinator": ["coordinator_crash"], "agent": ["agent_crash"], "link": ["site_cut_off"]}
@@ -115,7 +115,7 @@ def test_they_do_so_too_if_their_store_answers_and_has_room_but_takes_no_write(m
     answer_well = stores.WatchedRequests._answer
 
     async def answer(service, peer, request, chunks):
-        if service._site == "b" and isinstance(request, Put | OpenPacks | Pull):
+        if service._site == "b" and isinstance(request, Put | OpenPacks | Fetch):
             raise StoreError("Read-only file system")
         return await answer_well(service, peer, request, chunks)
 

@@ -12,7 +12,7 @@ from towline.protocol.carrying import Carried, Done, Way
 from towline.protocol.transfers import Bulk, Urgency
 from towline.store.api import digest_of
 from towline.store.pack import GrowingPack, PackFile
-from towline.store.server.carriers import Carriers
+from towline.store.server.copies.carriers import Carriers
 from towline.store.server.own_packs import OwnPacks
 
 WAY = Way(site="a", server=0, bulk=Bulk(Urgency.MOVE, is_paced=False))

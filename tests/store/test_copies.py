@@ -50,18 +50,6 @@ async def test_hints_alone_complete_a_copy(stores):
             await asyncio.sleep(0.05)
 
 
-async def test_a_warm_up_connects_the_second_site_and_tolerates_unknown_sites(stores):
-    def sockets():
-        return len(os.listdir(f"/proc/{stores.processes['store', 'b', 0].pid}/fd"))
-
-    before, client = sockets(), stores.client("a")
-    client.warm_up("a", ["nowhere", "a"])
-    client.warm_up("a", ["a", "b"])
-    async with asyncio.timeout(60):
-        while sockets() < before + 12:
-            await asyncio.sleep(0.05)
-
-
 async def test_a_root_may_span_sites_and_have_a_huge_manifest(stores):
     here, chunks = await write(stores.client("a"), "a")
     payload = os.urandom(2 * MAX_CHUNK_BYTES + 5)

@@ -1,7 +1,6 @@
 """Who goes first. How much time that saves is for `benchmarks/transfers.py`."""
 
 import asyncio
-import contextlib
 
 from tests.store.steps import CUT, SIZES, assert_readable, write
 from tests.support.stores import Stores
@@ -9,9 +8,6 @@ from towline.lab.disk_faults import DiskSwitch
 from towline.protocol.deployment import LinkConfig
 from towline.protocol.store import Hold
 from towline.protocol.transfers import Urgency
-from towline.store.fleet import Fleet
-from towline.store.server import fetching
-from towline.store.server.pacing import Pacer
 from towline.store.server.precedence import Window
 
 MEGABYTE = 1 << 20
@@ -54,21 +50,6 @@ def test_periodic_work_keeps_only_a_short_queue_and_urgent_work_passes_it():
     assert [window.try_enter((Urgency.RESCUE, 9)) for _ in range(3)] == [True, True, False]
     window.leave(Urgency.PERIODIC)
     assert not window.try_enter(periodic)
-
-
-async def test_only_a_more_urgent_copy_gives_up_on_a_fetch_that_is_held_back(tmp_path, monkeypatch):
-    monkeypatch.setattr(fetching, "_OVERTAKE_S", 0.01)
-    fleet = Fleet(Stores(tmp_path).network("store", "a"))
-    fetcher = fetching.Fetcher(fleet, None, None, Pacer(fleet, "a"))
-    with contextlib.ExitStack() as held_back:
-        held_back.enter_context(fetcher.bringing(["chunk"], Urgency.PERIODIC))
-        periodic = asyncio.create_task(fetcher.await_arrivals(["chunk"], Urgency.PERIODIC))
-        await fetcher.await_arrivals(["chunk"], Urgency.MOVE)
-        assert not periodic.done() and not fetcher.is_arriving("chunk")
-        with fetcher.bringing(["chunk"], Urgency.MOVE):
-            held_back.close()
-            await periodic
-            assert fetcher.is_arriving("chunk")
 
 
 def over_a_slow_link(path):

@@ -1,4 +1,4 @@
-"""How a store server has a node fetch a part of a copy for it. `store/server/carriers.py` has the rules."""
+"""How a store server has a node fetch a part of a copy for it. `store/server/copies/carriers.py` has the rules."""
 
 from typing import Annotated
 

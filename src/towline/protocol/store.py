@@ -26,6 +26,7 @@ _Digest = Annotated[Digest, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")]
 _PackName = Annotated[str, msgspec.Meta(pattern=r"\A[^/]{1,200}/[0-9]{1,9}\.pack\Z")]
 _Size = Annotated[int, msgspec.Meta(ge=0, le=4 << 20)]
 Digests = Annotated[list[_Digest], msgspec.Meta(max_length=MAX_DIGESTS)]
+_Sizes = Annotated[dict[_Digest, _Size], msgspec.Meta(max_length=MAX_DIGESTS)]
 Sites = Annotated[list[str], msgspec.Meta(max_length=64)]
 _Number = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
 
@@ -132,8 +133,11 @@ class Claim(Message):
     leaves_to_copy: bool = False  # it waits until a copy to another site has read them, however long that takes
 
 
-class GetHashAges(Message):
-    """Between a site's servers. -> dict[Digest, float]: the seconds since it hashed each chunk that it has."""
+class SurveyChunks(Message):
+    """Between a site's servers. -> dict[Digest, tuple[int, float]], of the chunks in its index. It reads none.
+
+    Each has its size, and the seconds since the server hashed it.
+    """
 
     digests: Digests
 
@@ -241,7 +245,7 @@ class GetThrough(Message):
 
 
 class Pull(Message):
-    """Between servers. -> None, once the receiver has these chunks on disk."""
+    """To the site's dealing server. -> dict[Digest, int]: the index of a server with each, once the site has all."""
 
     digests: Digests
     sources: Sites
@@ -249,15 +253,63 @@ class Pull(Message):
     root: Digest = ""  # of the copy that it is a part of
     hold: Hold | None = None  # under which that root was written, if it is a cut
     priority: Priority = Priority()
+    missed_ago_s: Annotated[float, msgspec.Meta(ge=0)] = 0.0  # when the site was found to lack them
+    are_manifests: bool = False
 
 
 class Offer(Message):
-    """Between sites. -> None, at once. The receiver fetches from the caller the chunks that its site lacks."""
+    """To another site's dealing server. -> None, soon. That site fetches from the caller the chunks that it lacks."""
 
-    sizes: Annotated[dict[_Digest, _Size], msgspec.Meta(max_length=MAX_DIGESTS)]
+    sizes: _Sizes
     hold: Hold
     urgency: Urgency = Urgency.RESTART
     priority: Priority = Priority()
+
+
+class Fetched(Record):
+    arrived: list[Digest]
+    lacking: list[Digest] = []  # the source has not got these. Any others found no room, or met the failure
+    failure: str = ""  # of the source
+    pack: str = ""  # which they are written to, but is still open. Without one they are stored and read back
+
+
+class Fetch(Message):
+    """From the dealing server. -> Fetched, once the receiver has had these from a server of another site."""
+
+    site: str
+    server: _Number
+    sizes: _Sizes
+    copy: str  # its name in the site's line
+    hold: Hold | None
+    urgency: Urgency | None  # as in `Get`
+    whole_bytes: _Number  # that the copy takes from that server
+    open_s: Annotated[float, msgspec.Meta(ge=0, le=60)]  # for so long a new pack takes more of its fetches
+    carrier: str = ""  # a node that waits for them
+    reads_back: bool = True
+
+
+class SealPack(Message):
+    """From the dealing server. -> bool, once the pack is stored and read back. False: it is to be fetched again."""
+
+    pack: _PackName
+
+
+class Awaited(Message):
+    """To the site's dealing server. -> None. A node that carries for the caller is waiting for these chunks."""
+
+    carrier: str
+    digests: Digests
+
+
+class Added(Record):
+    count: int
+    places: dict[Digest, tuple[int, int]] = {}  # as in `Locate`
+
+
+class FollowCopies(Message):
+    """To the site's dealing server. -> Added, once copies have brought more, or after a while."""
+
+    count: int | None  # of the last reply
 
 
 class WarmUp(Message):
@@ -449,10 +501,10 @@ class GetUsage(Message):
 
 
 Request = (
-    Claim | Put | Get | GetThrough | Pull | Offer | WarmUp | Reserve | GetHashAges | GetNames | ListKeys | GiveUp
+    Claim | Put | Get | GetThrough | Pull | Offer | WarmUp | Reserve | SurveyChunks | GetNames | ListKeys | GiveUp
     | FindBlobs | OpenPacks | HandOver | DropPack | WatchTurn | LeaveReport | Deliver | ListDelivered | ReadInPlace
     | Carry | Carried | Locate | JoinChains
-    | CompareTallies | Steer
+    | CompareTallies | Steer | Fetch | SealPack | Awaited | FollowCopies
     | MakeDurable | CheckRoot | BeginCollection | MarkRoots | CheckRoots | Sweep | NoteHalt | GetUsage | MirrorRequest
     | SurveyDataset | ListDataset | ReadDataset | StoreDatasetFiles
 )  # fmt: skip

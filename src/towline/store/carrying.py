@@ -1,6 +1,6 @@
 """A moving job's next node fetches its own share of the copy, as its site's servers tell it to.
 
-It writes the chunks to the site's storage, and keeps them for its ranks. `server/carriers.py` has the rules.
+It writes the chunks to the site's storage, and keeps them for its ranks. `server/copies/carriers.py` has the rules.
 After any error it stops working for that server, which then fetches the rest itself.
 """
 
@@ -123,7 +123,7 @@ class Cargo:
         self.size_bytes = 0
         self._kept: Chunks = {}
         self._unsaid: list[Digest] = []
-        self._errands: dict[Server, _Errands] = {}
+        self._errands: _Errands | None = None
         self._has_stopped = False
         self.on_arrival: Callable[[Digest], bool] = lambda _: False  # says whether somebody takes the chunk at once
 
@@ -135,15 +135,16 @@ class Cargo:
         return digest in self._kept
 
     def expect(self, digests: Iterable[Digest]) -> None:
-        """Offers to fetch these, each for the server on which a copy would put it."""
+        """Offers to fetch these, all for the one server that this node keeps to."""
         if self._has_stopped or (site := self._fleet.network.identity.site) not in self._fleet.search_order():
             return
         self._unsaid += digests
         if self._errands or len(self._unsaid) >= LEAST_CARRIED_CHUNKS:
+            if not self._errands:
+                server = self._fleet.ranked(site, self._fleet.pack_key)[0]
+                self._errands = _Errands(self._fleet, server, self.keep)
             for digest in self._unsaid:
-                if (server := self._fleet.ranked(site, digest)[0]) not in self._errands:
-                    self._errands[server] = _Errands(self._fleet, server, self.keep)
-                self._errands[server].want(digest)
+                self._errands.want(digest)
             self._unsaid.clear()
 
     def keep(self, chunks: Chunks) -> None:
@@ -170,8 +171,8 @@ class Cargo:
     def stop(self) -> None:
         """Fetches no more. What it has can still be taken."""
         self._has_stopped = True
-        while self._errands:
-            self._errands.popitem()[1].task.cancel()
+        if self._errands:
+            self._errands.task.cancel()
 
     def empty(self) -> None:
         """Keeps nothing from now on. It still finishes its packs, or they would have to be fetched again."""

@@ -1,8 +1,8 @@
 """The store servers of a deployment, as one process sees them.
 
-Each chunk ranks a site's servers by a hash, and belongs on the first that works. It may be on any of them all the
-same, so a search ends only when every server has answered. A slow server is tried after the others, then a hung
-one, and a suspect one last.
+A chunk may be on any of a site's servers, so a search ends only when every one has answered. Each chunk ranks them by
+a hash, and an upload or a read from another site puts it on the first that works. A slow server is tried after the
+others, then a hung one, and a suspect one last.
 """
 
 import asyncio
@@ -12,7 +12,7 @@ import secrets
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from pathlib import Path
-from typing import NoReturn, TypeVar
+from typing import Any, NoReturn, TypeVar
 
 from blake3 import blake3
 
@@ -20,7 +20,7 @@ from towline.host.clock import now_s
 from towline.host.tasks import Tasks, first_of, for_each
 from towline.host.threads import ThreadPool
 from towline.net.network import Network
-from towline.protocol.base import Digest, Endpoint
+from towline.protocol.base import Digest, Endpoint, Message
 from towline.protocol.store import IN_DOUBT, Addresses, Claim
 from towline.protocol.transfers import Urgency
 from towline.store.api import Data, StoreError
@@ -31,7 +31,7 @@ from towline.store.server_list import ServerList
 from towline.store.shared_disk import READ_LIMIT_S, Hung, SharedDisk
 from towline.store.spanning import Spanning
 from towline.store.watching import watch_servers
-from towline.store.wire import Chunks, fit_messages
+from towline.store.wire import MAX_CHUNKS, Chunks
 
 _RETRY_EVERY_S = 0.25
 _SLOW_LAG_S, _SLOW_FACTOR = 0.2, 4
@@ -138,6 +138,19 @@ class Fleet:
     def coordinating_server(self, site: str) -> Server:
         """The server that hands out turns for the whole site. A slow disk does not matter for that."""
         return min(self.servers(site), key=Server.is_suspect)
+
+    async def ask_dealer(self, site: str, request: Message, reply: Any = None) -> Any:
+        """Asks the server that deals out the site's copies. That is the first one, or the next if it falls silent."""
+        servers, me = sorted(self.servers(site), key=Server.is_suspect), self.network.identity
+        for server in servers:
+            if server is servers[-1] or (me.role, me.site, me.name) == ("store", site, str(server.index)):
+                break
+            try:
+                return await server.promptly(server.call(request, reply), None)
+            except StoreError as error:
+                if not (isinstance(error, Quiet) or (error.code == "unreachable" and server.is_suspect())):
+                    raise
+        return await server.call(request, reply)
 
     async def shared_directory(self, server: Server) -> Path | None:
         """Where this node finds the server's chunks, if they may be on a file system that the two share."""
@@ -283,20 +296,47 @@ class Fleet:
         """Reads the chunks that one site has, in few requests. If no error is returned, the site lacks the rest."""
         located, errors = await self.locate(digests, self.responsive(site))
         errors += [StoreError(f"{server} is out of reach") for server in self.servers(site) if server.is_silent()]
-        held: dict[Server, dict[Digest, int]] = defaultdict(dict)
-        for digest, (server, size) in located.items():
-            held[server][digest] = size
+        found = await self.get_from({digest: server for digest, (server, _) in located.items()})
+        if len(found) < len(located):
+            errors.append(StoreError(f"the store at {site} did not send all that it has"))
+        return found, errors
+
+    async def get_from(self, holders: Mapping[Digest, Server]) -> Chunks:
+        """Returns those that their servers send promptly."""
+        held: dict[Server, list[Digest]] = defaultdict(list)
+        for digest, server in holders.items():
+            held[server].append(digest)
         found: Chunks = {}
 
         async def fetch(server: Server) -> None:
             with contextlib.suppress(StoreError):
-                for group in fit_messages(held[server]):
-                    found.update(await server.promptly(server.get(list(group))))
+                while rest := [digest for digest in held[server] if digest not in found]:
+                    found.update(some := await server.promptly(server.get(rest[:MAX_CHUNKS])))
+                    if some.keys().isdisjoint(rest):
+                        return
 
         await for_each(held, fetch, len(held))
-        if len(found) < len(located):
-            errors.append(StoreError(f"the store at {site} did not send all that it has"))
-        return found, errors
+        return found
+
+    async def search(self, server: Server, asking: Awaitable[T], *, is_prompt: bool) -> T:
+        """Awaits a question about chunks. Raises Quiet if the server is hung or, with `is_prompt`, falls silent."""
+
+        def may_leave(server: Server) -> bool:
+            """The last of this site's servers is waited for, since what it holds would otherwise be copied again."""
+            is_last = server.site == self.network.identity.site and all(map(Server.is_hung, self.servers(server.site)))
+            return server.is_hung() and not is_last
+
+        async def leave_if_hung() -> NoReturn:
+            while not may_leave(await until_hung([server], SURELY_HUNG_S)):
+                await asyncio.sleep(SURELY_HUNG_S)
+            raise Quiet(f"{server} is hung")
+
+        return await (server.promptly(asking, may_leave) if is_prompt else first_of(asking, leave_if_hung))
+
+    async def glance(self, digests: Sequence[Digest], site: str) -> dict[Digest, tuple[Server, int]]:
+        """Like `locate`, for a hint: it has nothing hashed, and waits for no server that is in trouble."""
+        servers = [server for server in self.responsive(site) if not server.is_hung()]
+        return (await self.locate(digests, servers, hashed_within_s=math.inf, most_prompt=len(digests)))[0]
 
     async def locate(
         self,
@@ -306,6 +346,7 @@ class Fleet:
         patient: bool = False,
         hashed_within_s: float | None = None,
         afresh: bool = False,
+        most_prompt: int = MAX_PROMPT_DIGESTS,
     ) -> tuple[dict[Digest, tuple[Server, int]], list[StoreError]]:
         """Asks the servers together, until each chunk is found. Gives holders and sizes, and the failures."""
         found: dict[Digest, tuple[Server, int]] = {}
@@ -313,26 +354,13 @@ class Fleet:
         request = Claim(digests=list(digests), with_doubts=True, hashed_within_s=hashed_within_s, afresh=afresh)
         waiting, enough = len(servers), asyncio.Event()
 
-        def may_leave(server: Server) -> bool:
-            """The last of this site's servers is waited for, since what it holds would otherwise be copied again."""
-            is_last = server.site == self.network.identity.site and all(map(Server.is_hung, self.servers(server.site)))
-            return server.is_hung() and not is_last
-
-        async def leave_if_hung(server: Server) -> NoReturn:
-            while not may_leave(await until_hung([server], SURELY_HUNG_S)):
-                await asyncio.sleep(SURELY_HUNG_S)
-            raise Quiet(f"{server} is hung")
-
         async def ask(server: Server) -> None:
             nonlocal waiting
             try:
                 asking = server.call(request, dict[Digest, int])
-                if patient:
-                    sizes = await asking
-                elif len(digests) > MAX_PROMPT_DIGESTS:
-                    sizes = await first_of(asking, lambda: leave_if_hung(server))
-                else:
-                    sizes = await server.promptly(asking, may_leave)
+                sizes = await (
+                    asking if patient else self.search(server, asking, is_prompt=len(digests) <= most_prompt)
+                )
                 found.update((d, (server, size)) for d, size in sizes.items() if size != IN_DOUBT and d not in found)
                 if IN_DOUBT in sizes.values():
                     errors.append(StoreError(f"{server} cannot read all that it holds"))

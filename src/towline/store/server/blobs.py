@@ -51,6 +51,11 @@ class Row(NamedTuple):
         return isinstance(self.blob, str) and digest_in_name(self.blob) == self.digest
 
     @property
+    def plausible_size(self) -> int:
+        """A damaged row may hold anything. Reading it then shows that."""
+        return self.size if isinstance(self.size, int) and 0 <= self.size <= MAX_CHUNK_BYTES else MAX_CHUNK_BYTES
+
+    @property
     def pack(self) -> str | None:
         return self.blob.partition("@")[0] if isinstance(self.blob, str) and "@" in self.blob else None
 

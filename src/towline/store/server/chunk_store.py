@@ -137,11 +137,13 @@ class ChunkStore:
         """These chunks were read for a copy to another site, so a check that is under way need not wait any longer."""
         self.verifier.note_hashed([finding.row.digest for finding in findings])
 
-    async def hash_ages_s(self, digests: Sequence[Digest]) -> dict[Digest, float]:
-        """For the chunks that have rows. The age is infinite if no check is known."""
-        ages_s = {row.digest: self.inspector.hash_age_s(row) for row in await self.table.places(digests)}
-        forgotten = [digest for digest, age_s in ages_s.items() if age_s == math.inf]
-        return ages_s | await self.table.off_loop(self.table.recorded_hash_ages_s, forgotten)
+    async def survey(self, digests: Sequence[Digest]) -> dict[Digest, tuple[int, float]]:
+        """The size and the age of the last hash of each that has a row. The age is infinite if no check is known."""
+        rows = [row for row in await self.table.places(digests) if row.digest not in self._unreadable]
+        ages_s = {row.digest: self.inspector.hash_age_s(row) for row in rows}
+        if forgotten := [digest for digest, age_s in ages_s.items() if age_s == math.inf]:
+            ages_s |= await self.table.off_loop(self.table.recorded_hash_ages_s, forgotten)
+        return {row.digest: (row.plausible_size, ages_s[row.digest]) for row in rows}
 
     async def read(
         self, digests: Sequence[Digest], *, cached: bool = True, unchecked: bool = False

@@ -14,8 +14,8 @@ from towline.protocol.carrying import Done, FetchInto, FinishPack, Way
 from towline.protocol.store import MAX_DIGESTS, Hold
 from towline.store.api import StoreError
 from towline.store.pack import MAX_PACK_CHUNKS, GrowingPack, OpenPack, Place, most_bytes_for
-from towline.store.server.carriers import Carrier
 from towline.store.server.chunk_store import ChunkStore
+from towline.store.server.copies.carriers import Carrier
 from towline.store.wire import Chunks, fit_messages
 
 _UNSTORED_PACKS = 8  # at most this many full packs' worth of bytes may be on the way to the index
@@ -26,17 +26,21 @@ _Finished = tuple[list[Place], int, str]  # a pack's table, size and stamp
 class OwnPack:
     def __init__(self, store: ChunkStore, hold: Hold | None, open_s: float, background: Tasks) -> None:
         self._store, self._hold, self._files = store, hold, store.blobs.pack_files
-        self._name = store.packs.name_own_pack()
-        self._directory = self._name.partition("/")[0]
+        self.name = store.packs.name_own_pack()
+        self._directory = self.name.partition("/")[0]
         self._taking = contextlib.ExitStack()
-        for name in (self._directory, self._name):
+        for name in (self._directory, self.name):
             self._taking.enter_context(store.packs.taking(name))
         self.is_open = True
         self._writers = self._expected_bytes = self._expected_chunks = 0
         self._changed = Wakeup()
         self.stored = background.start(self._store_when_closed(open_s))  # its result is None, or the error
-        self._growing = GrowingPack(self._name, self._create)
+        self._growing = GrowingPack(self.name, self._create)
         self.write = self._growing.write
+
+    @property
+    def digests(self) -> list[Digest]:
+        return [place.digest for place in self._growing.places]
 
     @contextlib.contextmanager
     def writing(self, size_bytes: int, chunk_count: int) -> Iterator[None]:
@@ -54,7 +58,7 @@ class OwnPack:
 
     def _create(self) -> OpenPack:
         self._files.make_directory(self._directory)
-        return self._files.create_pack(self._name)
+        return self._files.create_pack(self.name)
 
     def close(self) -> None:
         """Takes no new writers. The pack is stored as soon as its present writers have finished."""
@@ -69,10 +73,10 @@ class OwnPack:
                 self.is_open = False
                 await self._changed.until(lambda: not self._writers)
                 if finished := await self._finish():
-                    await packs.index(self._name, *finished, self._hold, proven=True)
+                    await packs.index(self.name, *finished, self._hold, proven=True)
         except StoreError as error:
             with contextlib.suppress(StoreError):  # then the next audit finds it
-                await packs.remove(self._name)
+                await packs.remove(self.name)
             return error
         return None
 
@@ -82,14 +86,14 @@ class OwnPack:
 
         def finish() -> _Finished:
             self._growing.finish()
-            return self._growing.places, *self._files.open_pack(self._name)
+            return self._growing.places, *self._files.open_pack(self.name)
 
         with self._store.medium.writing():
             return await self._store.table.off_loop(finish)
 
 
 class CarriedPack(OwnPack):
-    """A node writes it in the server's place. Any error drops that node. See `carriers.py`."""
+    """A node writes it in the server's place. Any error drops that node. See `copies/carriers.py`."""
 
     def __init__(self, carrier: Carrier, store: ChunkStore, hold: Hold | None, open_s: float, tasks: Tasks) -> None:
         super().__init__(store, hold, open_s, tasks)
@@ -97,13 +101,17 @@ class CarriedPack(OwnPack):
         self._has_directory = False
         self._fetched: set[Digest] = set()
 
+    @property
+    def digests(self) -> list[Digest]:
+        return sorted(self._fetched)
+
     async def fetch(self, way: Way, digests: list[Digest]) -> set[Digest]:
         """Returns those that the node has hashed and written."""
         try:
             if not self._has_directory:
                 await self._store.table.off_loop(self._files.make_directory, self._directory)
                 self._has_directory = True
-            done = await self.carrier.run(FetchInto(way=way, digests=digests, pack=self._name))
+            done = await self.carrier.run(FetchInto(way=way, digests=digests, pack=self.name))
         except StoreError:
             done = Done(number=0)
         if len(fetched := set(digests).intersection(done.fetched)) < len(digests):
@@ -113,10 +121,10 @@ class CarriedPack(OwnPack):
         return fetched
 
     async def _finish(self) -> _Finished:
-        done = await self.carrier.run(FinishPack(pack=self._name))
-        places, table_hash, size_bytes, stamp = await self._store.packs.read_new_table(self._name)
+        done = await self.carrier.run(FinishPack(pack=self.name))
+        places, table_hash, size_bytes, stamp = await self._store.packs.read_new_table(self.name)
         if table_hash != done.table_hash or {place.digest for place in places} != self._fetched:
-            raise StoreError(f"{self._name} is not the file that the node wrote")
+            raise StoreError(f"{self.name} is not the file that the node wrote")
         return places, size_bytes, stamp
 
 

@@ -14,14 +14,13 @@ from towline.protocol.deployment import LinkConfig
 from towline.protocol.store import Reserve
 from towline.store.api import MAX_CHUNK_BYTES, StoreError
 from towline.store.fleet import Fleet
+from towline.store.server.copies.loads import Route
 
 SHARED_LINK_SHARE = 0.9  # while a job spans from either end, or nobody has said that none does
 FREE_LINK_SHARE = 0.97
 _SPREAD_TURNS = 8
 _SPREAD_ROUND_TRIPS = 12  # at most, so that a lone message is not held up much
-_LEAST_STREAMS, _MOST_STREAMS = 3, 24  # of one server to one site
 _HANDLING_S = 0.02  # to read a chunk, and to check it at the other end
-_QUEUED_S, _QUEUED_ROUND_TRIPS = 0.08, 4
 _UNPACED_BYTES = 64 << 10
 _MAX_TURN_DELAY_S = 0.5  # a sender does not wait for longer than this to hear of its turn
 
@@ -74,21 +73,16 @@ class Pacer:
     def _spread_s(self, other: str, turn_s: float) -> float:
         return max(turn_s, min(_SPREAD_TURNS * turn_s, _SPREAD_ROUND_TRIPS * self._rtt_s(other)))
 
-    def streams_from(self, other: str) -> int:
-        """How many fetches this server runs at once: its share of what fills the link, and half as many again.
+    def route_from(self, other: str) -> Route:
+        """A paced link gets as many fetches at once as fill it, and half as many again.
 
         More would only wait for their turns. Each costs handshakes, and one that waits falls back into slow start.
         """
         if not (bytes_s := self.bytes_s(other)):
-            return _MOST_STREAMS
+            return Route(self._rtt_s(other))
         turn_s = MAX_CHUNK_BYTES / bytes_s
         needed = (self._spread_s(other, turn_s) + self._rtt_s(other) + _HANDLING_S) / turn_s
-        share = math.ceil(1.5 * needed / len(self._fleet.servers(self._site)))
-        return min(max(share, _LEAST_STREAMS), _MOST_STREAMS)
-
-    def delay_s(self, other: str) -> float | None:
-        """How long a fetch should take. None where pacing already keeps the queues short."""
-        return None if self.bytes_s(other) else _QUEUED_S + _QUEUED_ROUND_TRIPS * self._rtt_s(other)
+        return Route(self._rtt_s(other), math.ceil(1.5 * needed))
 
     async def _ask_for_turn(self, other: str, size_bytes: int) -> float:
         server = self._fleet.coordinating_server(self._site)

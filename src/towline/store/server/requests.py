@@ -23,6 +23,7 @@ from towline.protocol.mirror import MirrorPage, ReadMirror, RefillMirror, Update
 from towline.protocol.store import (
     BULK_BYTES,
     IN_DOUBT,
+    Awaited,
     BeginCollection,
     CheckRoot,
     CheckRoots,
@@ -31,9 +32,10 @@ from towline.protocol.store import (
     Deliver,
     DiskAge,
     DropPack,
+    Fetch,
     FindBlobs,
+    FollowCopies,
     Get,
-    GetHashAges,
     GetNames,
     GetThrough,
     GetUsage,
@@ -53,8 +55,10 @@ from towline.protocol.store import (
     Put,
     Request,
     Reserve,
+    SealPack,
     Steer,
     StoreDatasetFiles,
+    SurveyChunks,
     Sweep,
     Usage,
     WarmUp,
@@ -68,14 +72,15 @@ from towline.store.remote import Server
 from towline.store.server.arrivals import Arrivals
 from towline.store.server.census import Census
 from towline.store.server.chunk_store import ChunkStore
-from towline.store.server.copying import Puller
+from towline.store.server.copies.fetcher import Fetcher
+from towline.store.server.copies.forwarding import Forwarder
+from towline.store.server.copies.puller import Puller
+from towline.store.server.copies.read_through import ReadThrough
 from towline.store.server.datasets.service import DatasetService
 from towline.store.server.delivery.service import DeliveryService
-from towline.store.server.directory import Directory
+from towline.store.server.directory import Additions, Directory
 from towline.store.server.fence import FOREIGN, SET_ASIDE, Fence, halt_id
-from towline.store.server.fetching import Fetcher
 from towline.store.server.file_system_turns import FileSystemTurns
-from towline.store.server.forwarding import Forwarder
 from towline.store.server.inspection import TRUSTED_S
 from towline.store.server.left_reports import LeftReports
 from towline.store.server.line import Line, Transfer
@@ -104,7 +109,8 @@ _ROLES: list[tuple[tuple[type, ...], set[Role]]] = [
     ((SurveyDataset, ListDataset, ReadDataset), _READERS),
     ((StoreDatasetFiles,), {"user", "admin", "coordinator"}),
     ((Put, Claim), _WRITERS),
-    ((Offer, Pull, Reserve, GetHashAges, GetNames, ListKeys, GiveUp), {"store"}),
+    ((Offer, Pull, Fetch, SealPack, Awaited, FollowCopies), {"store"}),
+    ((Reserve, SurveyChunks, GetNames, ListKeys, GiveUp), {"store"}),
     ((FindBlobs, OpenPacks, HandOver, DropPack, WatchTurn, LeaveReport, Carry, Carried), {"proxy"}),
     ((JoinChains,), {"proxy"}),
     ((WarmUp,), {"proxy", "store"}),
@@ -113,6 +119,7 @@ _ROLES: list[tuple[tuple[type, ...], set[Role]]] = [
 ]
 _ROLES_BY_KIND = {kind: roles for kinds, roles in _ROLES for kind in kinds}
 
+_AskedOfItself = Claim | SurveyChunks | Pull | Fetch | SealPack | FollowCopies
 _Write = Put | Claim | StoreDatasetFiles
 log = logging.getLogger(__name__)
 
@@ -143,9 +150,9 @@ class Requests:
         own_packs = OwnPacks(store, fleet.background)
         self._puts = Puts(store, own_packs)
         self._arrivals = Arrivals(fleet.network.deployment.timing.lease_s)
-        fetcher = Fetcher(fleet, store, own_packs, self._pacer)
-        self._carriers = fetcher.carriers
-        self._puller = Puller(fleet, store, self._site, fetcher, self._arrivals)
+        self._fetcher, self._read_through = Fetcher(fleet, store, own_packs), ReadThrough(fleet, store)
+        self._additions = Additions()
+        self._puller = Puller(fleet, self._line, self._additions, self._pacer.route_from, self._arrivals.note)
         self._directory, self._reader_chains = Directory(fleet, self._site), ReaderChains()
         self._deliveries = DeliveryService(fleet)
         self._datasets = DatasetService(fleet, store.path, store.room)
@@ -167,7 +174,7 @@ class Requests:
         """Half of the requests that a small job causes are those that a server asks of itself."""
         is_plain_get = isinstance(request, Get) and request.digests and not (request.in_parts or request.unchecked)
         return (
-            self._answer_itself(cast(Request, request)) if is_plain_get or isinstance(request, Claim | Pull) else None
+            self._answer_itself(cast(Request, request)) if is_plain_get or isinstance(request, _AskedOfItself) else None
         )
 
     async def _answer_itself(self, request: Request) -> object:
@@ -265,9 +272,9 @@ class Requests:
             await self._fence.admit_hold(request.hold)
             if not request.hold.epoch:  # an upload is in use even while it brings nothing new
                 self._arrivals.note(request.hold.name)
-        if isinstance(request, Claim | Get | Pull) and self._store.packs.unindexed:
+        if isinstance(request, Claim | Get | SurveyChunks) and self._store.packs.unindexed:
             await self._store.packs.take_in(request.digests)
-        if isinstance(request, Put | OpenPacks | Pull | Offer):
+        if isinstance(request, Put | OpenPacks | Fetch):
             await self._store.medium.require_readable(self._fleet.background)
         match request:
             case Claim():
@@ -277,19 +284,19 @@ class Requests:
                 self._forward(sizes, request)
                 doubts = filter(self._store.doubt, request.digests if request.with_doubts else ())
                 return dict.fromkeys(doubts, IN_DOUBT) | sizes
-            case GetHashAges():
-                return await self._store.hash_ages_s(request.digests)
+            case SurveyChunks():
+                return await self._store.survey(request.digests)
             case Put():
                 with self._noting_growth(request.hold):
                     await self._puts.take(chunks, request.hold)
-                if request.copy_to:
+                if request.copy_to and self._store.blobs.checks_itself:
                     self.sender.fresh.keep(chunks)
                 self._forward({digest: len(data) for digest, data in chunks.items()}, request)
                 return list(chunks)
             case Get():
                 return await self.sender.answer(peer, request)
             case GetThrough():
-                data = await self._puller.read_through(request.digest, request.sources, request.urgency)
+                data = await self._read_through.read(request.digest, request.sources, request.urgency)
                 return await self.sender.of_chunks(peer, [data], request.urgency)
             case Locate():
                 return await self._directory.locate(request)
@@ -299,9 +306,9 @@ class Requests:
                 rows = await self._store.table.places(request.digests)
                 return {row.digest: (row.blob or "", row.size) for row in rows if row.owns_blob or row.blob is None}
             case Carry():
-                return await self._carriers.named(request.carrier).next_errands()
+                return await self._fetcher.carriers.named(request.carrier).next_errands()
             case Carried():
-                self._carriers.hear(request)
+                self._fetcher.hear_carrier(request)
                 return None
             case OpenPacks():
                 return await self._store.packs.open_directory(request.hold)
@@ -323,8 +330,16 @@ class Requests:
             case Steer():
                 return self._line.steer(request.orders)
             case Pull():
-                await self._puller.pull(request)
+                return await self._puller.pull(request)
+            case Fetch():
+                return await self._fetcher.fetch(request)
+            case SealPack():
+                return await self._fetcher.seal(request.pack)
+            case Awaited():
+                self._puller.await_at(self._server_of(peer), request)
                 return None
+            case FollowCopies():
+                return await self._additions.after(request.count)
             case Offer():
                 await self._puller.take_offer(self._server_of(peer), request)
                 return None
@@ -333,7 +348,7 @@ class Requests:
                     if request.source == self._site and site in self._forwarders:
                         self._forwarders[site].warm_up(request)
                     elif request.source in self._forwarders and site == self._site:
-                        self._puller.warm_up(request.source, request.urgency)
+                        self._fetcher.warm_up(request)
                 return None
             case Reserve():
                 return self._pacer.reserve(request.site, request.size_bytes)
@@ -420,7 +435,7 @@ class Requests:
     def _forward(self, sizes: dict[Digest, int], request: Claim | Put | HandOver) -> None:
         for site in request.copy_to:
             if request.hold and site in self._forwarders:
-                self._forwarders[site].add(sizes, request.hold, request.urgency)
+                self._forwarders[site].add(sizes, request.hold, request.urgency, request.priority)
 
     async def _usage(self) -> Usage:
         leader, store, facts = self._fence.leader, self._store, self._store.index.facts

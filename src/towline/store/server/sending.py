@@ -9,10 +9,9 @@ from towline.protocol.base import Digest
 from towline.protocol.identity import Identity
 from towline.protocol.store import BULK_BYTES, Get
 from towline.protocol.transfers import Urgency
-from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError
-from towline.store.server.blobs import Row
+from towline.store.api import Data, StoreError
 from towline.store.server.chunk_store import ChunkStore
-from towline.store.server.forwarding import Fresh
+from towline.store.server.copies.forwarding import Fresh
 from towline.store.server.inspection import Finding
 from towline.store.server.pacing import Pacer
 from towline.store.server.precedence import RightOfWay
@@ -77,7 +76,7 @@ class Sender:
         store, findings = self._store, list[Finding]()
         look = store.inspector.read_unchecked if request.unchecked else store.inspector.read
         rows = {row.digest: row for row in await store.table.places(request.digests)}
-        sizes = {digest: _plausible_size(rows[digest]) for digest in request.digests if digest in rows}
+        sizes = {digest: rows[digest].plausible_size for digest in request.digests if digest in rows}
 
         def read(digests: Sequence[Digest]) -> list[Data]:
             places = [rows[digest] for digest in digests]
@@ -108,8 +107,3 @@ class Sender:
             if peer.site:
                 self.sent_to[peer.site] += size_bytes
         return bytes_s
-
-
-def _plausible_size(row: Row) -> int:
-    """A damaged row may hold anything. Reading it then shows that."""
-    return row.size if isinstance(row.size, int) and 0 <= row.size <= MAX_CHUNK_BYTES else MAX_CHUNK_BYTES

@@ -4,18 +4,19 @@ import asyncio
 import logging
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from towline.host.tasks import batches, for_each
 from towline.protocol.base import Digest
 from towline.protocol.store import MAX_DIGESTS, Hold, Offer, WarmUp
-from towline.protocol.transfers import Urgency
+from towline.protocol.transfers import Priority, Urgency
 from towline.store.api import Data, StoreError
 from towline.store.fleet import Fleet
 from towline.store.pool import LEAST_POOLED_BYTES
-from towline.store.remote import Server
 from towline.store.wire import Chunks
 
-_HOLDS_AT_ONCE = 8
-_ROUNDS_AT_ONCE = 3  # so that a cut's last chunks seldom wait for the answer to an earlier offer
+_HOLDS_AT_ONCE = 32
+_ROUNDS_AT_ONCE = 2  # so that a cut's last chunks seldom wait for the answer to an earlier offer
 _MAX_WAITING_DIGESTS = 1 << 18
 _MAX_FRESH_BYTES = 192 << 20
 _FRESH_S = 5.0
@@ -24,20 +25,21 @@ log = logging.getLogger(__name__)
 
 
 class Forwarder:
-    """Offers chunks to one site as they are written here. What gathers meanwhile makes the next offer.
+    """Offers chunks to one site's dealing server as they are written here. What gathers meanwhile makes the next offer.
 
     An offer that fails or finds the queue full is dropped: it only saves time.
     """
 
     def __init__(self, fleet: Fleet, to: str) -> None:
         self._fleet, self._to = fleet, to
-        self._waiting: dict[tuple[Urgency, Hold], dict[Digest, int]] = {}
+        self._waiting: dict[Hold, Offer] = {}  # of any size
         self._waiting_digests = 0
         self._senders = 0
 
-    def add(self, sizes: dict[Digest, int], hold: Hold, urgency: Urgency) -> None:
+    def add(self, sizes: dict[Digest, int], hold: Hold, urgency: Urgency, priority: Priority) -> None:
         if sizes and self._waiting_digests < _MAX_WAITING_DIGESTS:
-            self._waiting.setdefault((urgency, hold), {}).update(sizes)
+            offer = Offer(sizes={}, hold=hold, urgency=urgency, priority=priority)
+            self._waiting.setdefault(hold, offer).sizes.update(sizes)
             self._waiting_digests += len(sizes)
             if self._senders < _ROUNDS_AT_ONCE:
                 self._senders += 1
@@ -51,25 +53,22 @@ class Forwarder:
         try:
             while waiting := self._waiting:
                 self._waiting, self._waiting_digests = {}, 0
-                offers = sorted(waiting.items(), key=lambda item: item[0][0])
-                await for_each(offers, lambda item: self._offer(*item[0], item[1]), _HOLDS_AT_ONCE)
+                await for_each(sorted(waiting.values(), key=lambda each: each.urgency), self._offer, _HOLDS_AT_ONCE)
         except StoreError as error:
             self._waiting, self._waiting_digests = {}, 0
             log.debug("an early copy failed: %s", error)
         finally:
             self._senders -= 1
 
-    async def _offer(self, urgency: Urgency, hold: Hold, sizes: dict[Digest, int]) -> None:
-        async def offer(server: Server, share: list[Digest]) -> None:
-            await server.call(Offer(sizes={digest: sizes[digest] for digest in share}, hold=hold, urgency=urgency))
-
-        for batch in batches(list(sizes), MAX_DIGESTS):
-            await self._fleet.spread(self._to, batch, offer)
+    async def _offer(self, whole: Offer) -> None:
+        for batch in batches(list(whole.sizes.items()), MAX_DIGESTS):
+            await self._fleet.ask_dealer(self._to, replace(whole, sizes=dict(batch)))
 
 
 class Fresh:
-    """Chunks that were just written and offered, kept so that the fetch needs no disk.
+    """Chunks that were just written and offered, kept so that the fetch needs no request to a bucket.
 
+    A server with a disk keeps none: it reads what it sends, which is then read back too.
     When it is full the newest are turned away, because the oldest are fetched first.
     """
 

@@ -2,7 +2,7 @@
 
 Such a chunk then reaches the ranks through no store host at this site. The server reads it back before it counts.
 
-1. The server still decides what is fetched, from whom and when, and reserves the room. A node only runs errands.
+1. The stores still decide what is fetched, from whom and when, and reserve the room. A node only runs errands.
 2. The node hashes each chunk as it arrives, writes it to a pack in the server's directory, and syncs that, just as the
    server would. The server indexes the pack only once it has itself found that file's table as the node described it,
    and has synced the file too.
@@ -16,11 +16,8 @@ import secrets
 from collections.abc import Awaitable, Callable
 
 from towline.host.tasks import Tasks, Wakeup
-from towline.protocol.base import Digest
 from towline.protocol.carrying import Carried, Connect, Done, Errand, FetchInto, FinishPack, Way
 from towline.store.api import StoreError
-
-_MOST_WANTED = 1 << 20  # of all nodes together. The server fetches any more itself
 
 
 class Carrier:
@@ -28,7 +25,6 @@ class Carrier:
         """`limit_s` is for an errand, and for the node's silence."""
         self._limit_s, self._background, self._on_drop = limit_s, background, on_drop
         self.is_dropped = False
-        self.wanted: set[Digest] = set()
         # The node may yet answer errands from before this server restarted, or before it forgot the node's name.
         self._numbers = itertools.count(int(secrets.token_hex(7), 16))
         self._unsent: list[Errand] = []
@@ -90,15 +86,12 @@ class Carriers:
     def __init__(self, limit_s: float, background: Tasks) -> None:
         self._limit_s, self._background = limit_s, background
         self._by_name: dict[str, Carrier] = {}
-        self.waiting_for: dict[Digest, Carrier] = {}
 
-    def __len__(self) -> int:
-        return len(self._by_name)
+    def get(self, name: str) -> Carrier | None:
+        return carrier if (carrier := self._by_name.get(name)) and not carrier.is_dropped else None
 
     def named(self, name: str) -> Carrier:
-        def forget(carrier: Carrier) -> None:
-            for digest in carrier.wanted:
-                del self.waiting_for[digest]
+        def forget(_: Carrier) -> None:
             # The name is kept until the node has had time to hear of it.
             asyncio.get_running_loop().call_later(self._limit_s, self._by_name.pop, name)
 
@@ -108,10 +101,5 @@ class Carriers:
 
     def hear(self, news: Carried) -> None:
         carrier = self.named(news.carrier)
-        if not carrier.is_dropped and len(self.waiting_for) < _MOST_WANTED:
-            for digest in news.wanted:  # the later word stands, since the first may have been the old node's guess
-                self.waiting_for.get(digest, carrier).wanted.discard(digest)
-                self.waiting_for[digest] = carrier
-                carrier.wanted.add(digest)
         for done in news.done:
             carrier.note_done(done)
