@@ -2,7 +2,7 @@
 
 .venv/bin/python -m benchmarks.node_start [--ranks 64] [--rank-mb 0.5] [--through-servers]
 
-The ranks sleep through each step. It prints seconds, and the core-seconds of the proxy, the ranks' parent and the ranks.
+The ranks sleep through each step. It prints seconds, and core-seconds of the proxy, the ranks' parent and the ranks.
 """
 
 import argparse

@@ -28,6 +28,12 @@ def test_no_seed_breaks_a_promise_while_nodes_carry_the_copies(first):
     assert result.startswith("20 passed") and re.search(r" [1-9][0-9,]* carried_packs", result)
 
 
+@pytest.mark.parametrize("first", [240, 250])
+def test_no_seed_breaks_a_promise_at_wide_sites_with_slow_servers(first):
+    result = simulate("--first", first, "--seeds", 10, "--wide")
+    assert result.startswith("10 passed") and re.search(r" [1-9][0-9,]* broken_off_writes", result)
+
+
 @pytest.mark.parametrize("seed", [5, 7, 12])
 def test_a_seed_replays_exactly_in_another_process(seed):
     story = simulate("--replay", seed)

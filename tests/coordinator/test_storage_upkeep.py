@@ -119,6 +119,7 @@ def unmount(scene, site, which=slice(None)):
     for server, _ in real:
         for chunk in server.disk.chunks:
             scene.stores.destroyed.setdefault(chunk, set()).add(site)
+            scene.stores.destroyed_at_s[chunk, site] = scene.kernel.now_s
         server.stop(0.1)
         server.disk.wipe()
         server.fencing = Fencing(server.host.name)

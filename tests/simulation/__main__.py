@@ -22,11 +22,13 @@ def _give_up(*_: object) -> None:
     raise SystemExit(f"it has not ended in {SEED_LIMIT_S} s")  # which no task swallows
 
 
-def run_seed(seed: int, events: int = 0, *, nodes_carry: bool = False, ensembles: bool = False) -> Summary | str:
+def run_seed(
+    seed: int, events: int = 0, *, nodes_carry: bool = False, ensembles: bool = False, is_wide: bool = False
+) -> Summary | str:
     signal.signal(signal.SIGVTALRM, _give_up)
     signal.setitimer(signal.ITIMER_VIRTUAL, SEED_LIMIT_S)
     try:
-        return World(seed).run(events, nodes_carry=nodes_carry, ensembles=ensembles)
+        return World(seed, is_wide=is_wide).run(events, nodes_carry=nodes_carry, ensembles=ensembles)
     except (Exception, SystemExit) as error:
         place = traceback.extract_tb(error.__traceback__)[-1]
         return f"seed {seed}: {error!r}" + ("" if isinstance(error, Breach) else f" in {place.name}")
@@ -42,6 +44,7 @@ def main() -> int:
     parser.add_argument("--ensembles", action="store_true", help="branch each job, and analyse some members")
     parser.add_argument("--events", type=int, default=0, help="signals and puts for each job")
     parser.add_argument("--carry", action="store_true", help="nodes offer to fetch every copy to their site")
+    parser.add_argument("--wide", action="store_true", help="sites have five store servers, some of them slow")
     parser.add_argument("--replay", type=int, metavar="SEED")
     args = parser.parse_args()
     if "PYTHONHASHSEED" not in os.environ:  # the order of a set of strings must be the same in a replay
@@ -49,12 +52,15 @@ def main() -> int:
     gc.freeze()
     gc.set_threshold(200_000)
     if args.replay is not None:
-        print(World(args.replay, trace=print).run(args.events, nodes_carry=args.carry, ensembles=args.ensembles))
+        world = World(args.replay, trace=print, is_wide=args.wide)
+        print(world.run(args.events, nodes_carry=args.carry, ensembles=args.ensembles))
         return 0
     began_s, totals = time.monotonic(), Counter[str]()
     with multiprocessing.Pool(args.processes) as pool:
         seeds = range(args.first, args.first + args.seeds)
-        run = functools.partial(run_seed, events=args.events, nodes_carry=args.carry, ensembles=args.ensembles)
+        run = functools.partial(
+            run_seed, events=args.events, nodes_carry=args.carry, ensembles=args.ensembles, is_wide=args.wide
+        )
         for result in pool.imap_unordered(run, seeds, chunksize=2):
             if isinstance(result, str):
                 print(result, flush=True)

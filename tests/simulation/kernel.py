@@ -37,6 +37,7 @@ class Kernel:
         self.shared_disks: dict[tuple[str, str], Any] = {}  # those that nodes see, by site and directory
         self.sizes: dict[str, int] = {}  # in place of the leader's own, so that a few jobs are as a great many
         self.nodes_carry = False  # they offer to fetch every copy, however small
+        self.is_wide = False  # see wide.py
         self.hosts: list[Host] = []
         self.host = self.nature = Host(self, "nature", "")  # the first is the one that runs now
         self.nature.start()

@@ -3,11 +3,13 @@
 import asyncio
 import copy
 from collections.abc import Callable, Sequence
+from concurrent.futures import Executor
 from typing import cast
 
 import msgspec
 
 from tests.simulation import events
+from tests.simulation.breach import require
 from tests.simulation.links import Place
 from tests.simulation.parts import (
     POLL_S,
@@ -21,12 +23,12 @@ from tests.simulation.parts import (
 )
 from tests.simulation.program import Piece, Rank, pages_of
 from towline.host.tasks import together
-from towline.pilot.contracts import CannotCut, NodeContext
+from towline.pilot.contracts import CannotCut, NodeContext, Pages
 from towline.pilot.image.refusals import Patience
 from towline.pilot.node.step_table import NodeStep, StepTable
 from towline.pilot.node.verdict import Ending
 from towline.protocol.base import Digest
-from towline.store.api import Writer
+from towline.store.api import Writer, digest_of
 
 PARKING_LIMIT_S = 20.0
 
@@ -34,15 +36,20 @@ PARKING_LIMIT_S = 20.0
 class FrozenImages(Frozen):
     """As `pilot/image/page_table.py`: a page that the last stored cut has is named, and not written again."""
 
-    def __init__(self, piece: Callable[[], Piece], table: dict[bytes, Digest]) -> None:
-        self._piece, self._table = piece, table
+    def __init__(self, piece: Callable[[], Piece], table: dict[bytes, Digest], *, is_wide: bool) -> None:
+        self._piece, self._table, self._is_wide = piece, table, is_wide
+
+    async def _put(self, writer: Writer, page: bytes, rank: int) -> Digest:
+        if not self._is_wide:
+            return await writer.put(page)
+        return (await writer.put_some(iter([page]), cast(Executor, None), rank))[0][0]
 
     async def store(self, writer: Writer) -> Digest:
         piece, named = self._piece(), {}
         for number, rank in piece.images.items():
             pages = pages_of(piece.job, number, rank)
             for page in pages:
-                named[page] = self._table.get(page) or await writer.put(page)
+                named[page] = self._table.get(page) or await self._put(writer, page, number)
             piece.pages[number] = [named[page] for page in pages]
         manifest = await writer.put_manifest(msgspec.msgpack.encode(piece), named.values())
         await writer.sync()
@@ -75,7 +82,14 @@ class RankProcesses:
     async def load(self, running: Sequence[NodeStep], saved: Sequence[Digest]) -> None:
         ranks = [rank for step in running for rank in step.processes]
         whole = await load_pieces(self._context.reader, saved)
-        await together(self._context.reader.get(page) for rank in ranks for page in whole.pages[rank])
+        pages = cast(Pages, self._context.pages)
+
+        async def fill(chunk: Digest) -> None:
+            await pages.wait_for(chunk)
+            require(digest_of(await pages.get(chunk)) == chunk, "a rank was filled with other bytes")
+
+        pages.expect_only([whole.pages[rank] for rank in ranks])
+        await together(fill(chunk) for rank in ranks for chunk in whole.pages[rank])
         await self._start_processes()
         self._hosted.parked = self._hosted.ready = self._unreleased = True
         self._adopt({rank: whole.images[rank] for rank in ranks})
@@ -159,7 +173,7 @@ class RankProcesses:
             return piece_of(self._hosted, images=images, nonce=self._world.kernel.now_s)
 
         piece = None if stay_parked else capture()
-        return FrozenImages(lambda: piece or capture(), self._page_table)
+        return FrozenImages(lambda: piece or capture(), self._page_table, is_wide=self._world.kernel.is_wide)
 
     async def ending(self, rank: int) -> Ending:
         return Ending(f"rank {rank}", rank, await asyncio.shield(self._statuses[rank]))

@@ -17,7 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from types import ModuleType, SimpleNamespace
 from typing import Any
 
-from tests.simulation import disks, links, shared_files, stores, transitions
+from tests.simulation import disks, links, shared_files, stores, transitions, wide
 from tests.simulation.kernel import Kernel
 from tests.simulation.wire import Wire
 from towline.coordinator.state.machine import actions, table
@@ -132,9 +132,14 @@ def simulated(kernel: Kernel) -> Iterator[None]:
         setattr(module, name, stand_in)
     least_carried = carrying.LEAST_CARRIED_CHUNKS
     carrying.LEAST_CARRIED_CHUNKS = 1 if kernel.nodes_carry else least_carried
+    usual_limits = wide.usual_limits()
+    for limit in wide.LIMITS if kernel.is_wide else ():
+        setattr(*limit)
     try:
         yield
     finally:
+        for limit in usual_limits:
+            setattr(*limit)
         carrying.LEAST_CARRIED_CHUNKS = least_carried
         for module, name, real, _ in _uses():
             setattr(module, name, real)

@@ -5,6 +5,7 @@ import math
 from pathlib import Path
 from typing import TYPE_CHECKING, cast
 
+from tests.simulation import wide
 from tests.simulation.cuts import Contents
 from tests.simulation.disks import Archive, Disk
 from tests.simulation.fencing import Fencing
@@ -59,6 +60,8 @@ class WatchedRequests(Requests):
 
     async def _answer(self, peer: Identity, request: Request, chunks: Chunks) -> object:
         world, server, draw = self._world, self._server, self._world.kernel.random
+        if isinstance(request, Put) and world.kernel.is_wide:
+            await wide.take_a_write(world, server.host)
         if isinstance(request, MakeDurable):  # the chunks are too small to take any time themselves
             await pause(server.host, draw.expovariate(1 / world.copy_s))
         elif isinstance(request, MarkRoots) and request.helper is None:  # once in each collection

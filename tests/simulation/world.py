@@ -6,6 +6,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, replace
 from typing import cast
 
+from tests.simulation import wide
 from tests.simulation.agents import Agent
 from tests.simulation.breach import Breach
 from tests.simulation.checker import Checker
@@ -53,6 +54,7 @@ class Summary:
     terms: int
     events: int
     carried_packs: int
+    broken_off_writes: int
 
 
 def store_configs(count: int, *, direct: bool = False) -> list[StoreConfig]:
@@ -92,13 +94,21 @@ def draw_deployment(draw: random.Random) -> Deployment:
 
 class World:
     def __init__(
-        self, seed: int, trace: Callable[[str], None] | None = None, deployment: Deployment | None = None
+        self,
+        seed: int,
+        trace: Callable[[str], None] | None = None,
+        deployment: Deployment | None = None,
+        *,
+        is_wide: bool = False,
     ) -> None:
         self.kernel = kernel = Kernel(seed, simulated, trace)
         if deployment is None and seed % 3:
             kernel.sizes = TINY_SIZES | {"jobs_per_page": seed % 3}
         self.has_constant_files = deployment is None  # a test with its own deployment may count bytes
         self.deployment = deployment = deployment or draw_deployment(kernel.random)
+        kernel.is_wide = is_wide
+        for site in deployment.sites.values() if is_wide else ():
+            site.stores = site.stores and store_configs(wide.SERVERS)
         self.copy_s = kernel.random.choice([0.2, 1.0, 4.0])
         self.transit_s = kernel.random.choice([0.3, 0.3, 1.5])  # the most that a message between nodes takes
         self.marking_rates = [3.0, 3.0, 0.2]  # a second; each collection draws one
@@ -109,7 +119,7 @@ class World:
         self.lost_a_disk = False
         self.ports: dict[Endpoint, Port] = {}
         self.stormy = False
-        self.terms = self.carried_packs = 0
+        self.terms = self.carried_packs = self.broken_off_writes = 0
         self.control = ControlStore()
         self.stores = Stores(self)
         self.checker, self.events = Checker(self), EventChecker(self)
@@ -154,7 +164,7 @@ class World:
         jobs = self.checker.jobs.values()
         incarnations, checkpoints = len(self.gangs), sum(len(job.checkpoints) for job in jobs)
         counts = self.faults.count, len(jobs), incarnations, checkpoints, self.terms, self.events.count
-        return Summary(kernel.steps, kernel.now_s, *counts, self.carried_packs)
+        return Summary(kernel.steps, kernel.now_s, *counts, self.carried_packs, self.broken_off_writes)
 
     def settle(self) -> None:
         until_s = self.kernel.now_s + CALM_S

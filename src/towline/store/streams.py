@@ -16,7 +16,6 @@ from dataclasses import dataclass, field
 
 from towline.host.clock import now_s
 from towline.host.tasks import first_of
-from towline.protocol.store import BULK_BYTES
 from towline.store.api import MAX_CHUNK_BYTES, StoreError
 from towline.store.fleet import Fleet, worst
 from towline.store.hangs import until_hung
@@ -25,6 +24,8 @@ from towline.store.wire import MAX_REQUEST_MESSAGES, Chunks
 
 _WIDTHS = {0: 1, MAX_CHUNK_BYTES + 1: 2, 32 << 20: 4, 1 << 30: 8}  # servers, by the bytes that a node writes
 _REQUEST_S = 0.25  # a request carries what its server has lately taken in this time
+_LEAST_BYTES = MAX_CHUNK_BYTES  # that it may carry all the same
+_TELLING_BYTES = 256 << 10  # a smaller request says little of a server's pace
 _PROMPT_S, _PROMPT_DEPTH = 0.5, 3  # a server that answers so soon would idle between requests, so it gets several
 _LEAST_LATE_S, _TIMES_LATE = 1.0, 2
 _TIMES_SLOWER = 3
@@ -141,7 +142,7 @@ class Streams:
 
     def _take_for(self, server: Server) -> list[_Block]:
         pace, taken = self._paces.get(server), list[_Block]()
-        room_bytes = max(MAX_CHUNK_BYTES, pace.bytes_s * _REQUEST_S if pace else 0)
+        room_bytes = max(_LEAST_BYTES, pace.bytes_s * _REQUEST_S if pace else 0)
         for block in [block for block in self._waiting if self._may_take(server, block)][:MAX_REQUEST_MESSAGES]:
             if taken and block.size_bytes > room_bytes:
                 break
@@ -218,8 +219,12 @@ class Streams:
 
     def _note_pace(self, request: _Request) -> None:
         server, pace = request.server, _Pace(request.size_bytes, now_s() - request.began_s)
-        if pace.size_bytes >= BULK_BYTES or server not in self._paces:
+        if pace.size_bytes >= _TELLING_BYTES or server not in self._paces:
             self._paces[server] = pace
         best_bytes_s = max(each.bytes_s for each in self._paces.values())
-        if pace.size_bytes >= BULK_BYTES and pace.took_s > _PROMPT_S and _TIMES_SLOWER * pace.bytes_s < best_bytes_s:
+        if (
+            pace.size_bytes >= _TELLING_BYTES
+            and pace.took_s > _PROMPT_S
+            and _TIMES_SLOWER * pace.bytes_s < best_bytes_s
+        ):
             self._left_at_s[server] = now_s()

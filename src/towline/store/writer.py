@@ -31,6 +31,7 @@ from towline.store.wire import MAX_CHUNKS, Chunks
 
 LEAST_PACKED_BYTES = 1 << 20  # a smaller cut is stored sooner by one commit of a server's index
 _MESSAGES_IN_FLIGHT = 32  # each waits for several flushes of a disk
+_FULL_BYTES = MAX_CHUNK_BYTES // 2  # a message with more is sent at once
 _HASHED_IN_THREAD_BYTES = 128 << 10
 _SLICE_BYTES = 512 << 10
 _REMEMBERED_DIGESTS = 1 << 16
@@ -104,7 +105,7 @@ class SiteWriter:
             if is_surely_new:
                 self._surely_new.add(digest)
             self._gathered_bytes += len(copy)
-            if len(self._gathered) == MAX_CHUNKS or self._gathered_bytes > MAX_CHUNK_BYTES // 2:
+            if len(self._gathered) == MAX_CHUNKS or self._gathered_bytes > _FULL_BYTES:
                 self._dispatch()
                 await asyncio.sleep(0)
         return digest
