@@ -26,8 +26,8 @@ it, so it is repeated. The window is kept narrow: comparing old versions and kee
 given, and the first entry reserves the room for the second, so that a full disk does not open it. If that write is refused all the same,
 the server [makes it in its next round](bugs/full-disk-repeats-a-delivered-file.md).
 
-A second window remains. A user's write that lands between the server's last look at a file and the `rename` that replaces it [is put back](bugs/edit-just-before-delivery-is-lost.md), but one
-through a descriptor that stays open across the rename [is lost](bugs/write-to-replaced-delivered-file-is-lost.md). The look compares `st_ctime_ns`, and reads the file again if that has moved.
+A second window remains. A user's write that lands between the server's last look at a file and the `rename` that replaces it [is put back](bugs/edit-just-before-delivery-is-lost.md), and one
+through a descriptor that stays open across the rename [is kept beside the file](bugs/write-to-replaced-delivered-file-is-lost.md). The look compares `st_ctime_ns`, and reads the file again if that has moved.
 
 Drafts used to be resumed by the next round. They would now have to be hashed again first, which saves little, so each round deletes them. A crash
 costs at most one batch: 256 MB and one file.

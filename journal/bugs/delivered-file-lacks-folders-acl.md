@@ -1,6 +1,6 @@
 # A delivered file does not get the default ACL of a folder below the destination
 
-**Open.** `tests/known_issues/test_delivered_files.py` shows it.
+**Fixed.** A draft is given its folder's default ACL, and loses the one that it got from `.towline-delivery`. `tests/store/test_delivered_files.py` covers it.
 
 Kind: wrong answer
 Rank: 3
@@ -16,4 +16,4 @@ Avoid: Set the default ACL on the destination itself, before the job starts.
 Made by: no fix
 Found by: a model that tried what the journal called left over
 
-It was shown at unit level only. No fix was tried.
+It was shown at unit level only.

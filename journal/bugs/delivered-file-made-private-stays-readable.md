@@ -1,6 +1,6 @@
 # You make a delivered file private after its job has completed, and the deployment's other users can still read it
 
-**Open.** `tests/known_issues/test_delivered_files.py` shows it.
+**Fixed** by a refusal: see the end. `tests/store/test_delivered_files.py` covers it.
 
 Kind: security
 Rank: 3
@@ -23,3 +23,10 @@ plain use, so it was taken out again.
 
 By reading, serving only files that all may read would stop a job from reading its own private ones. A ledger whose digests let nobody read would mend it, and needs
 a new format.
+
+**Fix.** A server now refuses a piece if a ledger above it lists that hash for that path, and can be read by somebody who cannot read the file. The refusal names
+the `chmod` that ends it. It has to refuse the owner too, since a node's read names no user. A job that takes readers from a file closes such ledgers itself. A read
+of a file that all may read costs a look at each folder above it, and no ledger is opened.
+
+Closing the ledger at the first such read was rejected, since that read may be the stranger's. Matching the hash alone, under any path, would refuse each private
+file that shares a piece of zeros with a public one. So somebody who guesses the new path of a file that was moved into a private folder can still read it.

@@ -8,3 +8,4 @@
 | `end_to_end/test_script_sizes.py` | Four tests expect the node's ranks where they expected a failure, or give `--cores-per-rank` to get a step that does not fit. | The same. |
 | `end_to_end/test_directives.py` | The step that does not fit has 2,000 ranks, not 2. | Two now fit a whole node. |
 | `end_to_end/test_chains.py` | A leg of `test_a_call_submits_once_however_often_it_is_repeated` says `-N 2 -n 2`. | `-N 2` alone no longer means two slots, and the test names its nodes. |
+| `store/test_delivery.py` | The window in which a crash repeats a file is calls 21 to 25, not 18 to 22, of 35 and not 32. | Three calls that keep a replaced version come before it. It is as wide as it was. |

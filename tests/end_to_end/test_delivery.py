@@ -9,6 +9,7 @@ from fnmatch import fnmatch
 
 import pytest
 
+from tests.store.test_delivered_files import overwrite
 from tests.support.command import TOWLINE
 from tests.support.lab import running_lab, site, trace, wait_until
 from tests.support.scenario import files_of
@@ -113,6 +114,17 @@ def arrived(there):
 
 def stored_bytes(client):
     return max(each.stored_bytes for each in client.sites())
+
+
+def test_the_stores_keep_a_file_whose_delivered_copy_is_damaged(client, tmp_path):
+    job = Puppet(client, tmp_path)
+    job.do("echo ebb > hist.damaged; echo flood > hist.sound")
+    client.checkpoint(job.id)
+    wait_until(lambda: any("2 files" in line.text for line in client.story(job.id)))
+    overwrite(job.there / "hist.damaged", bytes(4))
+    job.drop("hist.sound")
+    assert job.finish() == {"hist.damaged": b"ebb\n", "hist.sound": b"flood\n"}
+    assert (job.there / "hist.damaged").read_bytes() == bytes(4)
 
 
 def test_dropped_files_are_read_changed_renamed_and_removed_on_any_node(lab, client, tmp_path):

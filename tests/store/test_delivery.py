@@ -128,11 +128,11 @@ async def test_files_arrive_with_their_paths_times_modes_and_holes(site):
 
 @pytest.mark.parametrize(
     ("error", "repeats_at"),
-    [(RuntimeError("killed"), range(18, 23)), (OSError(errno.EIO, "I/O error"), range(18, 21)), (FULL, ())],
+    [(RuntimeError("killed"), range(21, 26)), (OSError(errno.EIO, "I/O error"), range(21, 24)), (FULL, ())],
 )
-@pytest.mark.parametrize("calls", range(32))
+@pytest.mark.parametrize("calls", range(35))
 async def test_a_crash_or_a_full_disk_at_any_call_loses_and_repeats_nothing(site, calls, error, repeats_at):
-    """Calls 18 to 22 lie between a naming and its record: one other naming, two syncs, and the ledger's two writes."""
+    """Calls 21 to 25 lie between a naming and its record: one other naming, two syncs, and the ledger's two writes."""
     old = await site.file("old.nc", b"first")
     old = dropped(old, (await site.deliver([old]))[1])
     newer = [await site.file("old.nc", b", more", 5, old.extents), Directory(b"d"), await site.file("d/new.nc", b"new")]

@@ -8,16 +8,25 @@ import time
 SETTLED_S = 2.0  # some file systems keep whole seconds
 # By the numbers of `statfs`: ext4, XFS, Btrfs, ZFS, NFS, Lustre and GPFS. Others, such as tmpfs, FAT and those of FUSE,
 # do not always move the change time.
-_KEEP_CHANGE_TIMES = {0xEF53, 0x58465342, 0x9123683E, 0x2FC12FC1, 0x6969, 0x0BD00BD0, 0x47504653}
+_NFS = 0x6969
+_KEEP_CHANGE_TIMES = {0xEF53, 0x58465342, 0x9123683E, 0x2FC12FC1, _NFS, 0x0BD00BD0, 0x47504653}
 _AT_FDCWD, _STATX_BTIME = -100, 0x800
 _STATX = struct.Struct("I76xqI164x")  # what it has filled in, and the time of birth
 
 _libc = ctypes.CDLL(None)
 
 
-def keeps_change_times(fd: int) -> bool:
+def _file_system_of(fd: int) -> int:
     answer = (ctypes.c_long * 32)()
-    return _libc.fstatfs(fd, answer) == 0 and answer[0] in _KEEP_CHANGE_TIMES
+    return 0 if _libc.fstatfs(fd, answer) else int(answer[0])
+
+
+def keeps_change_times(fd: int) -> bool:
+    return _file_system_of(fd) in _KEEP_CHANGE_TIMES
+
+
+def is_on_nfs(fd: int) -> bool:
+    return _file_system_of(fd) == _NFS
 
 
 def birth_ns(path: bytes) -> int | None:

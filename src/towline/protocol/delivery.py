@@ -67,6 +67,7 @@ class DeliveredFile(Record, array_like=True):
     size_bytes: int = 0
     pieces: bytes = b""  # see `store/in_place.py`
     links: list[bytes] = []  # the symbolic ones by which it got that place. If one changes, another file may take it
+    changed_ns: int = 0  # the copy's `st_ctime_ns` when its content was last checked
 
 
 class Delivered(Record):
@@ -119,6 +120,7 @@ class Round(Record):
     lost_tries: list[int] = []  # later reruns that have written there, and that the coordinator no longer knows
     replaces: list[tuple[int, int]] = []  # as `JobSpec.replaces_deliveries_of`
     goes_on: bool = False  # from an earlier try's checkpoint, so what that has delivered has arrived
+    is_of_output: bool = False  # the job has ended, so no checkpoint will follow
     closes: bool = False  # all has been delivered for good, so the server only clears up
 
 

@@ -11,8 +11,9 @@ from collections.abc import Collection, Iterable, Iterator
 from towline.protocol.delivery import STATE_NAME
 from towline.protocol.deployment import USER_FIELD
 from towline.store.api import StoreError, digest_of
-from towline.store.in_place import Piece
+from towline.store.in_place import Piece, digest_at
 from towline.store.server import site_files
+from towline.store.server.delivery.ledger import ALL_READERS, open_ledgers_with
 from towline.store.server.site_files import closing, shown
 from towline.store.tree import is_within, parents_of
 
@@ -59,6 +60,25 @@ def _is_below_a_root(top: int, real: bytes, roots: Collection[str]) -> bool:
     return False
 
 
+def _refuse_if_hash_is_public(top: int, piece: Piece, real: bytes, mode: int) -> None:
+    """A user may have made a file private, and left its hashes in a ledger that others can read."""
+    readers = mode & ALL_READERS
+    for parent in sorted(parents_of(real), key=len, reverse=True):
+        with closing(site_files.open_directory(top, parent)) as at:
+            entering = os.fstat(at).st_mode << 2 & ALL_READERS  # as read bits
+            if shut_out := entering & ~readers:
+                with contextlib.suppress(*ABSENT), closing(site_files.open_directory(at, STATE_NAME)) as states:
+                    shut_out &= os.fstat(states).st_mode << 2
+                    entries = open_ledgers_with(states, real[len(parent) + 1 :], shut_out)
+                    if any(digest_at(entry.pieces, piece.number) == piece.digest for _, entry in entries):
+                        raise StoreError(
+                            f"{shown(piece.path)} at {piece.site} has been made private, but the list that lets"
+                            f" users read it has not. Run `chmod go= {shown(parent + b'/' + STATE_NAME)}` there",
+                            "moved",
+                        )
+        readers &= entering
+
+
 def read_checked(piece: Piece, roots: Collection[str]) -> bytes:
     """It blocks, and reads only below `roots`, which may end in USER_FIELD."""
     try:
@@ -67,6 +87,8 @@ def read_checked(piece: Piece, roots: Collection[str]) -> bytes:
             for path, number in _copies_of(top, piece, real) if _is_below_a_root(top, real, roots) else ():
                 with contextlib.suppress(*ABSENT), closing(site_files.open_file(top, path)) as fd:
                     if digest_of(data := site_files.read_piece(fd, number)) == piece.digest:
+                        if path == real:
+                            _refuse_if_hash_is_public(top, piece, real, os.fstat(fd).st_mode)
                         return data
     except OSError as error:
         raise StoreError(f"it cannot read the file: {error.strerror}") from None

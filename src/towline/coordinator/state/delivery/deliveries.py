@@ -157,7 +157,7 @@ class Deliveries:
             each.later_jobs = self._first_later_job(job) if record.stage == "shown" else 0
             each.lost_tries = [id for id in progress.overtaken_by if self._is_lost_try(job, str(id))]
             each.replaces, each.goes_on = spec.replaces_deliveries_of, job.goes_on_from is not None
-            each.has_other_users = tables.meta.is_shared
+            each.has_other_users, each.is_of_output = tables.meta.is_shared, bool(job.outcome)
             each.follows_unlisted = record.follows_unlisted or not record.owner
             each.unlisted = self._unlisted.at(each.target)
             each.other_destinations = [(other.site, other.directory) for other in targets if other is not each.target]

@@ -12,6 +12,8 @@ from towline.store.api import digest_of
 from towline.store.in_place import count_pieces, digest_at
 from towline.store.server.site_files import closing, open_file, read_piece
 
+NO_HARD_LINKS = (errno.EPERM, errno.EOPNOTSUPP, errno.ENOSYS)
+
 
 def in_the_way() -> OSError:
     return FileExistsError(errno.EEXIST, "Something that the job has not delivered is in the way. Move that elsewhere")

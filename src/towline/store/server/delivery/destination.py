@@ -21,9 +21,18 @@ from towline.protocol.software import KEYS_PATH
 from towline.store.api import digest_of
 from towline.store.in_place import PIECE_BYTES, Piece, digest_at
 from towline.store.server import site_files
-from towline.store.server.delivery.copies import digests_in, has_pieces, hashed_name, holds, in_the_way, sync_and_check
+from towline.store.server.delivery.copies import (
+    NO_HARD_LINKS,
+    digests_in,
+    has_pieces,
+    hashed_name,
+    holds,
+    in_the_way,
+    sync_and_check,
+)
 from towline.store.server.delivery.ledger import ALL_READERS, Author, Entry, Ledger, LedgerIndex, Witness
 from towline.store.server.delivery.neighbours import EARLIER_JOBS, Neighbours
+from towline.store.server.delivery.replaced import Replaced
 from towline.store.server.in_place_reads import ABSENT, KEPT_PIECES
 from towline.store.server.private import PrivatePlaces
 from towline.store.server.site_calls import note_progress
@@ -35,7 +44,7 @@ from towline.store.tree_out import FILE_MODE_BITS, write_all
 _DRAFTS = b"drafts"
 _SEALED_PIECES = EARLIER_JOBS + b"/" + KEPT_PIECES
 _DIGEST = re.compile(rb"[0-9a-f]{64}")
-_NO_HARD_LINKS = (errno.EPERM, errno.EOPNOTSUPP, errno.ENOSYS)
+_ACL, _DEFAULT_ACL = "system.posix_acl_access", "system.posix_acl_default"
 
 
 class NothingToClear(Exception):
@@ -92,6 +101,12 @@ def _make_folder(at: int, name: bytes, mode: int) -> None:
             os.fchmod(fd, mode | made)
 
 
+def _default_acl(folder: int) -> bytes:
+    with contextlib.suppress(OSError):  # it has none, or its file system has no such thing
+        return os.getxattr(f"/proc/self/fd/{folder}", _DEFAULT_ACL)
+    return b""
+
+
 def _give_free_name(source_at: int, source: bytes, at: int, name: bytes) -> None:
     """Unlike a rename, a link fails if another job has just taken the name. But some file systems have no links."""
     try:
@@ -99,7 +114,7 @@ def _give_free_name(source_at: int, source: bytes, at: int, name: bytes) -> None
     except OSError as error:
         if error.errno == errno.EEXIST or status_at(at, name):
             raise in_the_way() from None
-        if error.errno not in _NO_HARD_LINKS:
+        if error.errno not in NO_HARD_LINKS:
             raise
         os.rename(source, name, src_dir_fd=source_at, dst_dir_fd=at)
 
@@ -161,9 +176,13 @@ class Destination:
                 raise Overtaken(index.author.job)
         self._drafts, self._pieces = folder(self._state, _DRAFTS, 0o700), folder(self._state, KEPT_PIECES, 0o777)
         self.neighbours = Neighbours(target, real, [*real_roots.values()], self._all_states, self._name)
+        self.replaced = Replaced(self._top, self._state)
+        self.replaced.settle(is_due=True)
         self._changed_folders: set[bytes] = set()
         self._groups: dict[bytes, int | None] = {}  # by folder that is ready: the group that new files get there
+        self._acls: dict[bytes, bytes] = {}  # likewise: its default ACL, or nothing
         self._folders: dict[bytes, os.stat_result] = {}
+        self._has_drafts_acl = bool(_default_acl(self._drafts))
         self._state_group = os.fstat(self._state).st_gid
         drafts = set(names_in(self._drafts))
         if index.author != author:
@@ -239,12 +258,18 @@ class Destination:
             if not self.holds(entry.path, entry.pieces, known):
                 raise in_the_way()
             if may_change:
+                self._keep_private(entry, known)
                 with contextlib.suppress(PermissionError):  # a copy that the user has put back is the user's
                     _set_attributes(fd, entry)
             os.fsync(fd)
             self._changed_folders.add(entry.path.rpartition(b"/")[0])
             status = os.fstat(fd)
         return replace(entry, changed_ns=status.st_ctime_ns, readers=self._readers_of(entry.path, status))
+
+    def _keep_private(self, entry: Entry, before: os.stat_result) -> None:
+        """Comes before a job takes readers from a file. A ledger that they could still read would bar all reads."""
+        if before.st_mode & ALL_READERS & ~entry.mode:
+            self.neighbours.close_ledgers_with(entry.path)
 
     def _readers_of(self, path: bytes, status: os.stat_result) -> int:
         """The read bits for a file in STATE_NAME that tells of this one, and so must be as private."""
@@ -267,7 +292,7 @@ class Destination:
                     _make_folder(at, name, modes[-1] & 0o777 | 0o700)
                 self._changed_folders.add(above)
             with closing(open_directory(self._top, directory)) as at:
-                status = os.fstat(at)
+                status, self._acls[directory] = os.fstat(at), _default_acl(at)
             if status.st_dev != os.fstat(self._drafts).st_dev:
                 raise OSError(
                     errno.EXDEV,
@@ -278,11 +303,20 @@ class Destination:
         return self._groups[directory]
 
     def begin_draft(self, path: bytes, folder_modes: Sequence[int]) -> int:
-        group = self._prepare_folder(path.rpartition(b"/")[0], folder_modes)
+        """It gets the group and the ACL that a file would get which is made in its folder."""
+        group = self._prepare_folder(directory := path.rpartition(b"/")[0], folder_modes)
         fd = open_file(self._drafts, hashed_name(path, b""), os.O_RDWR | os.O_CREAT | os.O_EXCL)
         if group is not None:
             with contextlib.suppress(OSError):  # the account may not be in that group
                 os.fchown(fd, -1, group)
+        try:
+            if acl := self._acls[directory]:
+                os.setxattr(fd, _ACL, acl)
+            elif self._has_drafts_acl:
+                os.removexattr(fd, _ACL)
+        except OSError:
+            os.close(fd)
+            raise
         return fd
 
     def finish_draft(self, fd: int, entry: Entry, replaced: os.stat_result | None) -> Draft:
@@ -304,8 +338,11 @@ class Destination:
         entry = draft.entry
         assert entry.replaces is not None
         needed = {(each.number, each.digest) for each in named if self.path_named_by(each) == entry.path}
+        if draft.replaced:
+            self.replaced.keep(entry.path, draft.replaced)  # which moves its time of change, so it is read again
         draft.replaced = self.holds(entry.path, entry.replaces, draft.replaced)
         if draft.replaced:
+            self._keep_private(entry, draft.replaced)
             with closing(open_file(self._top, entry.path)) as old:
                 readers = self._readers_of(entry.path, os.fstat(old))
                 _keep_pieces(old, _lacking(entry, needed), self._state, KEPT_PIECES, readers)
@@ -345,7 +382,8 @@ class Destination:
             os.rename(source, name, src_dir_fd=self._drafts, dst_dir_fd=at)
             now = os.fstat(old)
             if now.st_ino == seen.st_ino and (now.st_size, now.st_mtime_ns) != (seen.st_size, seen.st_mtime_ns):
-                self._put_back(old, source, at, name)  # it was written to between the look and the rename
+                if not self.replaced.put_back(entry.path, at, now):  # it was written to between the look and the rename
+                    self._put_back(old, source, at, name)
                 raise in_the_way()
             if is_newly_marked():  # another job has come between the look and the rename
                 readers = self._readers_of(entry.path, os.fstat(old))
@@ -388,6 +426,7 @@ class Destination:
 
     def close(self) -> None:
         """Leaves the list of the job's own files, which a rerun or a later job needs, and the pieces that are kept."""
+        self.replaced.settle(is_due=True)
         for name in (_DRAFTS, KEPT_PIECES):
             with contextlib.suppress(OSError):  # it is not empty
                 os.rmdir(name, dir_fd=self._state)

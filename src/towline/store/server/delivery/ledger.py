@@ -11,7 +11,7 @@ import operator
 import os
 from array import array
 from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
 
@@ -20,9 +20,17 @@ import msgspec
 from towline.host.tasks import batches
 from towline.protocol.base import Versioned
 from towline.protocol.versions import decode_versioned
-from towline.store.api import invalid
+from towline.store.api import StoreError, invalid
 from towline.store.server.checked_batches import framed, read_batches
-from towline.store.server.site_files import closing, open_file, open_top, real_path, sync_names
+from towline.store.server.site_files import (
+    closing,
+    names_in,
+    open_directory,
+    open_file,
+    open_top,
+    real_path,
+    sync_names,
+)
 from towline.store.tree_out import write_all
 
 LEDGER_VERSION = 2
@@ -235,3 +243,18 @@ class Ledger:
             self.of_earlier_tries.add(entry.path)
         if (batch.job, batch.seals) != self._author[:2]:
             self.sealed.add(entry.path)
+
+
+def open_ledgers_with(states: int, path: bytes, readers: int) -> Iterator[tuple[bytes, Entry]]:
+    """The entries of a path in those ledgers of a `.towline-delivery` which some of `readers` can read.
+
+    Each comes with the name of its ledger's folder.
+    """
+    for name in names_in(states):
+        with (
+            contextlib.suppress(FileNotFoundError, NotADirectoryError, PermissionError, StoreError),
+            closing(open_directory(states, name)) as at,
+        ):
+            if os.lstat(LEDGER_NAME, dir_fd=at).st_mode & os.fstat(at).st_mode << 2 & readers:
+                (ledger := Ledger(at, NOBODY, LedgerIndex())).load([path])
+                yield from ((name, entry) for entry in ledger.entries.values())

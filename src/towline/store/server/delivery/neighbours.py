@@ -18,9 +18,27 @@ from collections.abc import Iterator, Sequence
 from towline.protocol.delivery import STATE_NAME, Target
 from towline.store.api import StoreError
 from towline.store.server.delivery.copies import hashed_name, in_the_way
-from towline.store.server.delivery.ledger import LEDGER_NAME, NOBODY, Author, Entry, Ledger, LedgerIndex, Stamp
+from towline.store.server.delivery.ledger import (
+    ALL_READERS,
+    LEDGER_NAME,
+    NOBODY,
+    Author,
+    Entry,
+    Ledger,
+    LedgerIndex,
+    Stamp,
+    open_ledgers_with,
+)
 from towline.store.server.in_place_reads import ABSENT
-from towline.store.server.site_files import closing, names_in, open_directory, open_top, status_at, sync_names
+from towline.store.server.site_files import (
+    closing,
+    names_in,
+    open_directory,
+    open_file,
+    open_top,
+    status_at,
+    sync_names,
+)
 from towline.store.tree import is_within, parents_of
 
 EARLIER_JOBS = b"earlier-jobs"  # beside the jobs' own folders: what other jobs may need of files that were replaced
@@ -161,6 +179,13 @@ class Neighbours:
         with self._reading:
             others = self._entries_of_others(path)
             return {author.job: entry for entry, author in others if author.job >= first_job and author.user == user}
+
+    def close_ledgers_with(self, path: bytes) -> None:
+        """Makes those private that have an entry for the path."""
+        for states, _, below in self._states_above(path):
+            for name, _ in open_ledgers_with(states, below, ALL_READERS):
+                with closing(open_file(states, name + b"/" + LEDGER_NAME)) as fd:
+                    os.fchmod(fd, 0o600)
 
     def _entries_of_others(self, path: bytes) -> Iterator[tuple[Entry, Author]]:
         """The newest ledgers come first, since the one that is sought is usually the previous leg's."""

@@ -59,6 +59,8 @@ class DeliveryRound:
         await in_thread(self._ledger.load, (match.path for match in matches))
         for batch in _batches(await asyncio.to_thread(lambda: list(filter(self._is_due, matches)))):
             await self._deliver_batch(batch)
+        # A job that fails may get no round after that of its output.
+        await in_thread(lambda: self._destination.replaced.settle(is_due=self._order.is_of_output))
         await self.delete_unneeded_pieces()
         if self._problems:
             self._result.problem = await in_thread(self._describe_problems)
@@ -258,7 +260,8 @@ class DeliveryRound:
             elif self._is_dropped(match, entry):
                 dropped.add(match.file.path)
             else:
-                offered.append((match.file, match.path, match.copy_at(site, real, entry.pieces)))
+                (copy := match.copy_at(site, real, entry.pieces)).changed_ns = entry.changed_ns
+                offered.append((match.file, match.path, copy))
         offered = [each for each in offered if each[0].path not in dropped]
         earlier = self._counted.pages.settle((match.file for match in staying), offered)
         return [

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import itertools
-from collections import OrderedDict
+from collections import OrderedDict, defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from weakref import WeakValueDictionary
@@ -22,6 +22,7 @@ from towline.store.server.delivery.destination import Destination, NothingToClea
 from towline.store.server.delivery.ledger import Entry, Witness
 from towline.store.server.delivery.matches import OtherNames
 from towline.store.server.delivery.memory import Memory
+from towline.store.server.delivery.rechecks import Rechecks
 from towline.store.server.delivery.round import DeliveryRound
 from towline.store.server.in_place_reads import read_checked
 from towline.store.server.private import PrivatePlaces
@@ -43,9 +44,11 @@ _Offers = dict[Digest, tuple[Offer, OtherNames, Witness]]  # by root, each with 
 class _Job:
     place: Place  # named after the destination whose round has the turn
     turn: asyncio.Lock = field(default_factory=asyncio.Lock)
+    rechecking: asyncio.Lock = field(default_factory=asyncio.Lock)
     newest: tuple[int, int] = (0, 0)  # the term and the ticket
     offers: dict[str, _Offers] = field(default_factory=dict)  # by directory
     unrecorded: dict[str, list[Entry]] = field(default_factory=dict)  # by directory, as in `DeliveryRound`
+    rechecks: defaultdict[str, Rechecks] = field(default_factory=lambda: defaultdict(Rechecks))  # by directory
 
 
 class DeliveryService:
@@ -143,11 +146,11 @@ class DeliveryService:
         return NearestReader(self._fleet, sites, self._chunks, Urgency.PERIODIC, lambda: None)
 
     async def list_delivered(self, request: ListDelivered) -> list[DeliveredFile]:
-        job = self._jobs.get(request.target.owner)
-        if not job or (offered := job.offers.get(request.target.directory, {}).get(request.root)) is None:
+        job, directory = self._jobs.get(request.target.owner), request.target.directory
+        if not job or (offered := job.offers.get(directory, {}).get(request.root)) is None:
             raise StoreError("it has restarted since that delivery")
         offer, names, witness = offered
-        if not await self._place_for_reads(request.target.directory).run(lambda: in_thread(witness.is_intact)):
+        if not await self._place_for_reads(directory).run(lambda: in_thread(witness.is_intact)):
             raise StoreError("the destination has gone since that delivery")
         try:
             taken = Patterns(request.taken)
@@ -159,4 +162,11 @@ class DeliveryService:
             page.append(DeliveredFile(path=file.path) if is_taken else file)
             if (size_bytes := size_bytes + len(file.path) + len(file.place) + len(file.pieces)) > _PAGE_BYTES:
                 break
-        return page
+        roots, rechecks = roots_for(self._fleet.network.deployment, self._site, USER_FIELD), job.rechecks[directory]
+
+        async def recheck() -> set[bytes]:
+            async with job.rechecking:  # a caller that gave up may have left one running
+                return await rechecks.spoilt_among([file for file in page if file.site], roots)
+
+        spoilt = await self._place_for_reads(directory).run(recheck)
+        return [DeliveredFile(path=file.path) if file.place in spoilt else file for file in page]
