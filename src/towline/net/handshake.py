@@ -19,6 +19,7 @@ from typing import Annotated, Any, Literal, TypeVar
 import msgspec
 
 from towline.host.home import Home
+from towline.host.threads import ThreadPool
 from towline.net.link import Link
 from towline.net.revocation import revocations_of
 from towline.net.sockets import closed_on_error, receive_exactly
@@ -34,6 +35,7 @@ _MAX_TRUSTED_FLIGHT_BYTES = 65535
 _KEY_BYTES = 32
 Key = Annotated[bytes, msgspec.Meta(min_length=_KEY_BYTES, max_length=_KEY_BYTES)]
 T = TypeVar("T")
+_threads = ThreadPool(4, "handshakes")  # made on demand
 
 
 class Unreachable(ConnectionError):
@@ -132,9 +134,11 @@ class _Tls:
         self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=server)
 
     async def negotiate(self) -> Identity:
+        if self._tls.server_side:
+            await self._fill()
         while True:
             try:
-                self._tls.do_handshake()
+                await self._shake_hands()
                 break
             except ssl.SSLWantReadError:
                 await self._flush()
@@ -144,6 +148,13 @@ class _Tls:
                 raise ConnectionError(f"the other end is not of this deployment ({error.reason})") from None
         self._max_flight_bytes = _MAX_TRUSTED_FLIGHT_BYTES
         return identify(self._tls.getpeercert())
+
+    async def _shake_hands(self) -> None:
+        """A step takes milliseconds. Where thousands dial, it is taken in a thread, and so holds up nothing else."""
+        if self.identity.role in ("store", "gateway"):
+            await asyncio.get_running_loop().run_in_executor(_threads, self._tls.do_handshake)
+        else:
+            self._tls.do_handshake()
 
     def admits_peer(self) -> bool:
         certificate = self._tls.getpeercert()
