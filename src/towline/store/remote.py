@@ -40,7 +40,7 @@ DOUBT_S = 0.5  # without any answer, after which a server is probed
 _ANSWER_S, _DIAL_ROUND_TRIPS = 1.0, 16  # the second probe's time limit: seconds, plus round trips
 _STEP_S = 0.05
 _PROBE_EVERY_S = 1.0
-_UNHINDERED = Bulk(Urgency.RESCUE, is_paced=False)  # such streams are kept open, for urgent copies to borrow
+_UNHINDERED = Bulk(Urgency.RESCUE, is_paced=False)  # such streams are kept open
 _DIALLED_WHILE_BORROWING = 4
 _MOST_CONNECTIONS_TRIED = 4
 _READS = (Get, GetThrough, ReadInPlace, ReadDataset)
@@ -213,18 +213,21 @@ class Server:
         return self._pools[bulk]
 
     def connections_for(self, urgency: Urgency) -> Connections:
-        """The connections for a large copy of this urgency."""
-        return self._pool(Bulk(urgency, self._spanning.may_share_link(self.site)))
+        """The streams for a large copy of this urgency.
+
+        Gateways are told only whether somebody waits for it. The receiving site orders its copies more finely, and each
+        further kind would need streams of its own.
+        """
+        kind = Urgency.RESCUE if urgency <= Urgency.MOVE else Urgency.PERIODIC
+        return self._pool(Bulk(kind, self._spanning.may_share_link(self.site)))
 
     def _connections_of(self, request: Message) -> Connections:
-        """An urgent copy borrows the connections that are kept open: if it is small, or until it has its own."""
+        """An urgent copy that must be paced borrows the streams that are kept open, until it has its own."""
         if not (self._copies_cross_link and isinstance(request, Get)) or request.urgency is None:
             return self.connections
         own = self.connections_for(request.urgency)
-        if request.urgency > Urgency.MOVE:
+        if own is self.connections or request.urgency > Urgency.MOVE:
             return own
-        if not (request.in_parts or self._spanning.may_share_link(self.site)):
-            return self.connections
         if own.count_idle() or not ((own.is_cold() or own.dials) and self.connections.count_idle()):
             return own
         own.open(_DIALLED_WHILE_BORROWING)

@@ -1,7 +1,8 @@
-"""For a long-lived process: finds silent servers before a request has to, and keeps connections open.
+"""For a store server: finds silent servers before a request has to, and keeps open the connections that a move needs.
 
-Each server is probed on the shared connection, which costs one dial in all. A store server also keeps streams to two
-servers of each other site, so that a move's copy begins with no dial. Streams to all of them would be thousands.
+It watches the servers of its own site. At each other site it watches the first, which deals out that site's copies, and
+the two that it is asked to fetch from first, to which it also keeps streams. Only a site's first server watches all.
+So the connections grow with the number of servers, and not with its square. Any other is dialled when it is needed.
 """
 
 import asyncio
@@ -18,11 +19,9 @@ _WARM_SERVERS = 2
 
 async def watch_servers(network: Network, current: Callable[[], dict[str, list[Server]]], background: Tasks) -> None:
     """`current` gives the servers by site. Returns once each is being watched."""
-    me = network.identity
-    start = int(me.name) if me.role == "store" else 0  # so that servers which start together dial different ones
-    sites = {site: rotated(servers, start) for site, servers in current().items()}
-    far = [servers for site, servers in sites.items() if site != me.site and me.role == "store"]
-    warm = [server for servers in far for server in servers[:_WARM_SERVERS]]
+    here, index = network.identity.site, int(network.identity.name)
+    sites = {site: rotated(servers, index) for site, servers in current().items()}
+    warm = [server for site, servers in sites.items() if site != here for server in servers[:_WARM_SERVERS]]
 
     async def watch(server: Server) -> None:
         while server in current().get(server.site, ()):
@@ -32,11 +31,12 @@ async def watch_servers(network: Network, current: Callable[[], dict[str, list[S
                 await server.probe(oldest=True)
                 server.connections.open(min(server.connections.count_idle() + 1, WARM_CONNECTIONS))
 
-    # One at a time. If every server dialled every other at once, the gateways' handshakes would time out, and be
+    # One at a time. If every server made all its dials at once, the gateways' handshakes would time out, and be
     # repeated and sent round third sites until none got through.
     for server in itertools.chain(*sites.values()):
-        await asyncio.wait([background.start(server.probe())], timeout=network.silence_s)
-        background.start(watch(server))
+        if server.site == here or server in warm or 0 in (index, server.index):
+            await asyncio.wait([background.start(server.probe())], timeout=network.silence_s)
+            background.start(watch(server))
     for count, server in itertools.product(range(1, WARM_CONNECTIONS + 1), warm):
         if not server.is_suspect():
             await asyncio.gather(*server.connections.open(count))
