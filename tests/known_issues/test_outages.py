@@ -41,12 +41,14 @@ def gives_result(lab, job):
 
 @known_issue("finished-output-is-made-again")
 def test_a_finished_job_whose_output_has_no_room_runs_once(start_lab, tmp_path):
-    lab = start_lab(sites("east", "west"), timing=TIMING, stores=1, gateways=1)
-    script = "echo >started; sleep 5; head -c 3000000 /dev/urandom >result"
-    job = submit(lab, tmp_path, "--site", "east", "--", "sh", "-c", script)
+    (gates := tmp_path / "gates").mkdir()
+    lab = start_lab(sites("east", "west"), timing=TIMING, stores=1, gateways=1, shared=[str(gates)])
+    script = f"echo >started; until [ -e {gates}/go ]; do sleep 0.1; done; head -c 3000000 /dev/urandom >result"
+    job = submit(lab, tmp_path, "--site", "east", "--env", f"TOWLINE_WRITABLE={gates}", "--", "sh", "-c", script)
     wait_until(lambda: "started" in lab.towline("ls", job, check=False).stdout)
     for name in ("east", "west"):
         lab.fault("storage_full", site=name)
+    (gates / "go").touch()
     wait_until(lambda: status(lab, job)["state"] == "paused")
     lab.fault("expire_pilot", site="east")
     time.sleep(8)
@@ -59,8 +61,8 @@ def test_a_finished_job_whose_output_has_no_room_runs_once(start_lab, tmp_path):
 def test_two_of_three_coordinators_answer_after_all_have_stopped(start_lab, tmp_path):
     lab = start_lab(sites("east", "west", "north"), timing=TIMING, coordinators=3, stores=1, gateways=1)
     lab.towline("wait", job := submit(lab, tmp_path, "--", "echo", "result"))
-    for index, name in enumerate(coordinators(lab)):
-        lab.fault("kill", daemon=name, duration_s=3 if index else None)
+    for name, duration_s in zip(coordinators(lab)[::-1], (3, 3, None), strict=True):  # last, or the others may pair off
+        lab.fault("kill", daemon=name, duration_s=duration_s)
     return gives_result(lab, job)
 
 
