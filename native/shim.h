@@ -19,6 +19,9 @@ struct node_page {
 };
 
 #define JOB_DIR_FD 800 /* every process has the job's directory open as this descriptor */
+/* pilot/cells.py makes these files, if they hold for the incarnation. */
+#define WHOLE_CELLS_FILE "/proc/self/fd/1023/whole-cells" /* each cell is on one node */
+#define CELLS_NAMES_FILE "/proc/self/fd/1023/cells-names" /* and has its own names in /dev/shm */
 enum { DEVICE_MINOR = 0xfffff }; /* `stat` gives the job's files this device, the last of the anonymous ones */
 enum { DISARMED = 1 }; /* as the hard RLIMIT_LOCKS: see pilot/process/disarmed.py */
 
@@ -27,6 +30,8 @@ enum { DISARMED = 1 }; /* as the hard RLIMIT_LOCKS: see pilot/process/disarmed.p
 /* False in a process that was not started by a proxy: the libraries then only pass calls through. */
 int shim_active(void);
 int shim_rank(void); /* the process's id in the job: see protocol/steps.py */
+int shim_cell(void); /* the first slot of its cell (protocol/cells.py), or -1 if it is in none */
+int shim_cell_ranks(void); /* how many ranks of its MPI world that has, or 0 */
 int shim_world(void); /* the id of rank 0 of its step's MPI world */
 /* The job's protocol level (protocol/levels.py). The job's other processes may run the C of that release, so test
  * it against a SINCE_ name before using anything newer. It is 0 where the shim is not active. */
@@ -45,6 +50,9 @@ void shim_await_lease(void);
  * this translates its arguments, has `make(call)` make it, and returns the translated result. */
 enum { SHIM_NOT_PROC = -6000 };
 long shim_proc_call(long number, long *arguments, long (*make)(void *), void *call);
+
+/* This kernel's id for a process that the program knows as `pid`. Call it and use it in one no-cut section. */
+int shim_host_pid(int pid);
 
 /* After a move to another account, these turn this node's id into the one that the program knows, and back. */
 unsigned shim_other_user(unsigned id);

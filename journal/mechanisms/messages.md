@@ -118,7 +118,7 @@ between polls.
 |---|---|
 | Order of a floating-point reduction | The same under every placement and restart. It may differ from `mpiexec`'s, which depends on the nodes |
 | A collective's block that is shorter than its room, against the standard | Is taken by the `v` forms, and by gather and alltoall if all ranks send one size. Allgather and allgatherv fill it up from the sender's own row. Anything else is an error |
-| `MPI_COMM_TYPE_SHARED` and splits by hardware | Each rank is alone, since a move may separate any two. A shared window works on such a communicator, and is an error on a larger one |
+| `MPI_COMM_TYPE_SHARED` and splits by hardware | The library takes each rank for a node. Wrappers show the program its [cell](../cells.md), and carry out shared windows. |
 | `MPI_Get_processor_name` | [`rank-N`](#host-names), so that grouping ranks by name also leaves each alone |
 | `MPI_LOCALRANKID`, `MPI_LOCALNRANKS`, and Open MPI's like | 0 and 1 on every rank |
 | `PMI_RANK`, `OMPI_COMM_WORLD_RANK` and their sizes | A job that is not seen to run an MPI program, such as a farm of serial programs, gets both |

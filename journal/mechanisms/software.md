@@ -94,7 +94,7 @@ its script, a package of your own that it imports or a text input of up to 1 MiB
 that asks `getenv` or Python's `os.environ` for one fails the job in the same way, except for `AWS_*`, which libraries ask for as they start. A secret with an ordinary name
 and value cannot be recognised, and is stored with the job: leave it out with `env -u NAME towline ...`.
 
-A queue's variables are true or unset. They describe each rank as alone on its node, so they never change at a move.
+A queue's variables are true or unset. They describe a rank's cell as its node, so they never change at a move.
 
 | Variables | In a job |
 |---|---|

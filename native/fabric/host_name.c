@@ -1,8 +1,8 @@
-/* Each process of the job is a host of its own, called rank-N, or rank-N-M if it was spawned. Its children share that
- * name.
+/* A rank's host is its cell, called rank-N after the cell's first slot. A process that is in no cell is a host of its
+ * own, called rank-N, or rank-N-M if it was spawned. Children share that name, and no move changes it.
  *
- * A move may separate any two ranks, so MPI is told that none shares a node, and programs that group ranks by name must
- * find the same. A file named after the host must also be found again after a move. */
+ * The MPI library takes each process for a node, and so always gets the second kind of name. */
+#include "cell.h"
 #include "fabric.h"
 #include "host_name.h"
 #include <errno.h>
@@ -15,10 +15,10 @@
 #include <sys/utsname.h>
 #include <unistd.h>
 
-/* Below SINCE_HOST_NAMES only the MPI library sees the rank's own host name. Other callers see the node's name. */
-static bool sees_own_name(void *caller) {
+static bool is_in_mpi_library(void *caller) {
     Dl_info library;
-    return shim_level() >= SINCE_HOST_NAMES || (dladdr(caller, &library) && strstr(library.dli_fname, "/libmpi.so"));
+    if (!caller || !dladdr(caller, &library)) return false;
+    return strstr(library.dli_fname, "/libmpi.so") || strstr(library.dli_fname, "/libopen-");
 }
 
 /* A launched step's rank is named after its slot: see pilot/node/scripts/step_places.py. */
@@ -28,25 +28,31 @@ __attribute__((constructor)) static void read_given_name(void) {
     if (!*given_name) strncpy(given_name, getenv("TOWLINE_HOST") ?: "", sizeof given_name - 1);
 }
 
-static void rename_host(struct utsname *system) {
+/* `caller` may be null, for the program. */
+static void rename_host(struct utsname *system, void *caller) {
     int id = own_id();
     read_given_name(); /* another library's constructor may ask first */
     memset(system->nodename, 0, sizeof system->nodename);
     char *end = system->nodename;
+    if (shim_cell_ranks() && !is_in_mpi_library(caller)) {
+        put_cell_name(end);
+        return;
+    }
     end += *given_name ? sprintf(end, "%s", given_name) : sprintf(end, "rank-%d", rank_of(id));
     if (id >= FIRST_SPAWNED_ID) sprintf(end, "-%d", id % SPAWNED_PER_RANK);
 }
 
 EXPORT int uname(struct utsname *system) {
     if (NEXT(uname)(system)) return -1;
-    if (shim_level() >= SINCE_HOST_NAMES) rename_host(system);
+    if (shim_level() >= SINCE_HOST_NAMES) rename_host(system, __builtin_return_address(0));
     return 0;
 }
 
-EXPORT int gethostname(char *name, size_t room) {
+/* Below SINCE_HOST_NAMES only the MPI library sees the rank's own host name. Other callers see the node's name. */
+static int host_name_for(void *caller, char *name, size_t room) {
     struct utsname system;
-    if (!sees_own_name(__builtin_return_address(0))) return NEXT(gethostname)(name, room);
-    rename_host(&system);
+    if (shim_level() < SINCE_HOST_NAMES && !is_in_mpi_library(caller)) return NEXT(gethostname)(name, room);
+    rename_host(&system, caller);
     size_t size = strlen(system.nodename) + 1;
     memcpy(name, system.nodename, MIN(size, room));
     if (size <= room) return 0;
@@ -54,13 +60,22 @@ EXPORT int gethostname(char *name, size_t room) {
     return -1;
 }
 
+EXPORT int gethostname(char *name, size_t room) { return host_name_for(__builtin_return_address(0), name, room); }
+
 EXPORT int __gethostname_chk(char *name, size_t room, size_t real_room) {
-    return gethostname(name, MIN(room, real_room));
+    return host_name_for(__builtin_return_address(0), name, MIN(room, real_room));
+}
+
+/* libc would give the address of the real node. ESMF, for one, finds the ranks of a node by this number. */
+EXPORT long gethostid(void) {
+    enum { PRIVATE_NETWORK = 10 << 24 };
+    if (shim_level() < SINCE_CELLS) return NEXT(gethostid)();
+    return PRIVATE_NETWORK + cell_number();
 }
 
 static long open_name_as_file(int flags) {
     struct utsname system;
-    rename_host(&system);
+    rename_host(&system, NULL);
     size_t length = strlen(system.nodename);
     system.nodename[length] = '\n';
     long fd = SYS(memfd_create, "hostname", flags & O_CLOEXEC ? MFD_CLOEXEC : 0);
@@ -72,7 +87,7 @@ bool host_name_call(long number, const long *arguments, long *result) {
     if ((number != SYS_uname && number != SYS_openat) || shim_level() < SINCE_HOST_NAMES) return false;
     if (number == SYS_uname) {
         *result = SYS(uname, arguments[0]);
-        if (!*result) rename_host((struct utsname *)arguments[0]);
+        if (!*result) rename_host((struct utsname *)arguments[0], NULL);
         return true;
     }
     const char *path = (const char *)arguments[1];
@@ -95,12 +110,19 @@ static bool read_entry(const char *file, unsigned index, void *entry, long size)
     return length == size;
 }
 
+/* While a cell may be split, its name leads each of its ranks to its own node, where that rank can bind a socket. */
+static int own_slot(void) {
+    read_given_name();
+    return *given_name ? atoi(given_name + strlen("rank-")) : own_id();
+}
+
 /* Returns `address`, filled in, or `name` if that is no process's. */
 static const char *where_is(const char *name, char address[ADDRESS_BYTES]) {
     unsigned index;
     int end = 0;
     if (!name || shim_level() < SINCE_HOST_NAMES) return name;
     if (sscanf(name, "rank-%9u%n", &index, &end) < 1 || name[end + strspn(name + end, "-0123456789")]) return name;
+    if (shim_cell_ranks() && !name[end] && (int)index == shim_cell()) index = own_slot();
     shim_enter();
     bool is_known = shim_level() < SINCE_ADDRESSES_BY_NODE || read_entry("nodes", index, &index, sizeof index);
     is_known = is_known && read_entry("addresses", index, address, ADDRESS_BYTES);

@@ -67,11 +67,26 @@ long on_opened(struct call *call) {
     return consent_for_path(call, (struct request){READ_OUTSIDE}, call->arg[0], path) == ASK ? ASK : call->result;
 }
 
-/* ---- names in /dev/shm, each of which is one rank's: see pilot/files/outside/shared_memory.py ---- */
+/* ---- names in /dev/shm, each of which is one cell's: see pilot/files/outside/shared_memory.py ---- */
 
 static long report_name(struct call *call) {
     struct request request = {NAMED_IN_MEMORY, .detail = OUTSIDE_NAME};
     return consent_for_path(call, request, AT_FDCWD, (char *)call->arg[0]);
+}
+
+/* Each cell has its own names, as each node would. So in a job with several, a name gets the cell's host name added,
+ * unless it is that of a file which is there already, such as a person's input. */
+int give_cells_name(char *path, long room) {
+    static const char folder[] = "/dev/shm/";
+    char ending[32] = "@rank-";
+    if (strncmp(path, folder, strlen(folder)) || shim_cell() < 0) return 0;
+    const char *name = path + strlen(folder);
+    if (!*name || *name == '.' || strchr(name, '/') || strstr(name, ending)) return 0;
+    if (SYS(access, CELLS_NAMES_FILE, F_OK) || !SYS(access, path, F_OK)) return 0;
+    put_number(ending + strlen(ending), shim_cell(), 10);
+    if ((long)(strlen(path) + strlen(ending)) >= room) return 0;
+    strcat(path, ending);
+    return 1;
 }
 
 /* Before any call that is given the path. */

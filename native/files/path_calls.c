@@ -164,6 +164,7 @@ __attribute__((noinline)) static long map_arguments(struct call *call, long (*ma
     }
     if (!is_fetched) shim_leave();
     for (int i = 0; i < count && !error; i++) {
+        if (mapped[i] & RESOLVED && give_cells_name(real[i], room)) mapped[i] |= REWRITTEN;
         if (mapped[i] & RESOLVED) note_if_in_memory(real[i]);
         if (mapped[i] & REWRITTEN) call->arg[arguments[i].path] = (long)real[i];
     }

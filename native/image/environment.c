@@ -24,7 +24,8 @@ static int is_search_path(const char *entry) {
 /* A script may have read these from a file that another rank or a step saved. */
 static int names_the_rank(const char *entry) {
     return !strncmp(entry, "TOWLINE_RANK=", 13) || !strncmp(entry, "TOWLINE_ALONE=", 14) ||
-           !strncmp(entry, "TOWLINE_WORLD=", 14) || !strncmp(entry, "TOWLINE_PINNED=", 15);
+           !strncmp(entry, "TOWLINE_WORLD=", 14) || !strncmp(entry, "TOWLINE_PINNED=", 15) ||
+           !strncmp(entry, "TOWLINE_CELL=", 13);
 }
 
 size_t room_for_pins(char *const *env) {

@@ -3,6 +3,7 @@
  * the node's generation << 22, so that no id is used twice and a stale one names nobody. Mirrored in pids.py.
  *
  * A host pid must never rest in the program's memory at a cut, so whatever holds one cannot be parked. */
+#include "fabric/cell.h"
 #include "internal.h"
 #include "model.h"
 #include <fcntl.h>
@@ -83,6 +84,8 @@ int host_pid(int pid) {
     return pid >> HOST_PID_BITS == table.generation ? pid & (NOBODY - 1) : NOBODY;
 }
 
+int shim_host_pid(int pid) { return host_pid(pid); }
+
 int has_other_pids(void) { return table.generation != 0; }
 
 /* libc names a process's own threads by the host's ids. */
@@ -111,12 +114,17 @@ static int note_and_send(int target, int signal) {
     if (pid && SYS(getsid, pid) == pid) shim_leave_note("killed-", pid); /* a rank's first process leads a session */
     return send_signal(target, signal);
 }
-EXPORT int kill(pid_t pid, int signal) { return ATOMICALLY(note_and_send(host_pid(pid), signal)); }
+EXPORT int kill(pid_t pid, int signal) {
+    if (cell_before_signal) cell_before_signal(pid, signal);
+    return ATOMICALLY(note_and_send(host_pid(pid), signal));
+}
 EXPORT int killpg(pid_t group, int signal) { return kill(-group, signal); }
 EXPORT int tgkill(pid_t pid, pid_t tid, int signal) {
+    if (cell_before_signal) cell_before_signal(pid, signal);
     return ATOMICALLY(NEXT(syscall)(SYS_tgkill, host_pid(pid), host_task(tid), host_signal(signal)));
 }
 EXPORT int sigqueue(pid_t pid, int signal, union sigval value) {
+    if (cell_before_signal) cell_before_signal(pid, signal);
     return ATOMICALLY(NEXT(sigqueue)(host_pid(pid), host_signal(signal), value));
 }
 

@@ -1,7 +1,7 @@
 TARGETS += $(OUT)/libtowline-image.so $(OUT)/towline-restorer
 
 # initfirst: other libraries' constructors already set signal handlers and ask what the processor can do.
-$(OUT)/libtowline-image.so: $(filter-out image/restorer.c,$(wildcard image/*.c image/*.h)) half.h
+$(OUT)/libtowline-image.so: $(filter-out image/restorer.c,$(wildcard image/*.c image/*.h)) half.h fabric/cell.h
 	$(CC) $(CFLAGS) $(SHARED) -U_FORTIFY_SOURCE -fvisibility=hidden -Wl,-z,initfirst -Wl,-soname,libtowline-image.so \
 		-o $@ $(filter %.c,$^) -ldl -pthread
 

@@ -12,7 +12,7 @@ struct report report;
 TLS volatile int no_cut_depth, cut_deferred;
 volatile int restores;
 static struct node_page *page;
-static int world;
+static int world, cell = -1, cell_ranks;
 static char world_dir[48] = RUN_DIR;
 
 int shim_active(void) { return page != 0; }
@@ -20,6 +20,8 @@ int shim_rank(void) { return report.rank; }
 int shim_level(void) { return page ? (int)page->level : 0; }
 const char *shim_run_dir(void) { return RUN_DIR; }
 int shim_world(void) { return world; }
+int shim_cell(void) { return cell; }
+int shim_cell_ranks(void) { return cell_ranks; }
 const char *shim_world_dir(void) { return world_dir; }
 
 int sets_masks_unseen(void) { return page && page->sets_masks_unseen; }
@@ -141,6 +143,14 @@ void *find_hidden(struct hidden_function *f) {
 /* Only one library can be initialised first, and libtowline-files.so must see what other constructors do, too. */
 EXPORT void files_start(int argc, char **argv, char **env) __attribute__((weak));
 
+/* A serial step may have read a rank's variables from a file. */
+static void read_cell(char **env) {
+    const char *numbers = variable(env, "TOWLINE_CELL=");
+    if (!numbers || !strchr(numbers, ',') || atoi(variable(env, "TOWLINE_ALONE=") ?: "0")) return;
+    cell = atoi(numbers);
+    cell_ranks = atoi(strchr(numbers, ',') + 1);
+}
+
 /* Runs before libc's own constructor, when getenv does not work yet. */
 __attribute__((constructor)) static void set_up(int argc, char **argv, char **env) {
     const char *dir = variable(env, "TOWLINE_RUN_DIR="), *number = variable(env, "TOWLINE_RANK=");
@@ -152,6 +162,7 @@ __attribute__((constructor)) static void set_up(int argc, char **argv, char **en
     report.rank = number ? atoi(number) : -1;
     world = atoi(variable(env, "TOWLINE_WORLD=") ?: "0");
     if (world) put_decimal(stpcpy(world_dir, RUN_DIR "/world-"), world);
+    read_cell(env);
     map_page();
     if (!page) return;
     set_up_stacks();

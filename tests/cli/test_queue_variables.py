@@ -40,7 +40,7 @@ def test_those_that_say_which_work_to_do_are_true(user, compiler, env):  # noqa:
     user("wait", *ids)
     for member, job in zip((3, 4), ids, strict=True):
         outer = f"{env.get('SLURM_JOB_ID', 'unset')} {env.get('SLURM_SUBMIT_DIR', user.cwd)}"
-        lines = [f"{member} 2 {rank} 2 0 {outer}" for rank in (0, 1)]
+        lines = [f"{member} 2 {rank} 2 {rank} {outer}" for rank in (0, 1)]
         assert user("logs", job).stdout.splitlines() == lines
 
 
@@ -67,7 +67,9 @@ def test_the_id_and_the_nodes_are_true_by_any_name_in_a_batch_script_and_within_
     user("wait", job)
     assert user("logs", job).stdout == f"{job} rank-0 2\n" * 3 + "rank-0\n" * 2
     for command in (["./ask"], ["python3", "ask.py"]):
-        assert user("run", "-n", 2, *command, *names.split(), **ALLOCATION).stdout == "64 rank-[0-1] 1(x2)\n" * 2
+        assert user("run", "-n", 2, *command, *names.split(), **ALLOCATION).stdout == "64 rank-0 2\n" * 2
+    apart = user("run", "-n", 2, "--ranks-per-cell", 1, "./ask", *names.split(), "LOCALID", **ALLOCATION)
+    assert apart.stdout == "64 rank-[0-1] 1(x2) 0\n" * 2
 
 
 @pytest.mark.parametrize("name", ["JOB_ID", "NODELIST"])

@@ -48,6 +48,7 @@ def outcomes(lab, inputs, scripts, *files):
             script.write(f"until [ -e turn{len(turns)} ]; do sleep 0.02; done; [ $PMI_RANK != 0 ] || cat log\n")
     (inputs / "turn0").touch()
     array = ["--array", f"0-{len(scripts) - 1}%1", "-n", RANKS]  # one at a time, so that each has its nodes to itself
+    array += ["--ranks-per-cell", 1]
     submit = (["submit", "--json", "--site", name, *array, "--", "sh", "go{member}"] for name in PLACEMENTS)
     jobs = [json.loads(lab.towline(*words, cwd=inputs).stdout)["jobs"] for words in submit]
     with Client(lab.home) as client:

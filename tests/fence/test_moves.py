@@ -128,7 +128,7 @@ def test_a_name_in_shared_memory_is_still_its_makers_after_a_move(shared):
         [ $PMI_RANK = 1 ] || {{ echo 7 > /dev/shm/table; echo made > progress; }}
         until [ -e {gate} ]; do sleep 0.1; done
         [ $PMI_RANK = 0 ] || {{ echo /dev/shm/t*e; rm -f /dev/shm/table; }}"""
-    (job,) = bob.submit(script, ranks=2)
+    (job,) = bob.submit(script, "--ranks-per-cell=1", ranks=2)
     bob.await_text(job, "made")
     bob("hold", job)
     wait_until(lambda: bob.status(job)["state"] == "queued")

@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from tests.support.memory_store import MemoryStore
+from towline.pilot.cells import NodeCells
 from towline.pilot.contracts import NodeContext, Stdio
 from towline.pilot.fence import NoFence
 from towline.pilot.image import Processes
@@ -86,7 +87,7 @@ class Job:
             | {"launch": launch, "node": self.node, "data_dir": node, "cache_dir": node / "cache"}
             | {"run_dir": (run_dir := RunPath(self.run_dir))}
             | {"page": NodePage(run_dir), "reader": self.store, "break_off": self.broken.append}
-            | {"fence": NoFence()}
+            | {"fence": NoFence(), "cells": NodeCells()}
         )
         self.processes = Processes(context, {"work": self.work, "bundle": self.bundle})
 

@@ -71,14 +71,15 @@ def test_an_access_with_holes_one_byte_outside_the_window_ends_the_job(user, nam
 
 
 @pytest.mark.parametrize("name", ["mpich", "openmpi5"])
-def test_a_script_finds_each_rank_alone_on_its_node(user, name):
+def test_a_script_finds_each_ranks_place_in_its_cell(user, name):
     LIBRARIES[name].build("transfers.c", user.cwd, "-pthread")
     mpich, open_mpi = (
         "$PMI_RANK $MPI_LOCALRANKID $MPI_LOCALNRANKS",
         "$PMIX_RANK $OMPI_COMM_WORLD_NODE_RANK $OMPI_WORLD_LOCAL_SIZE",
     )
     user.script("go.sh", f"echo {mpich if name == 'mpich' else open_mpi}; exec ./model")
-    assert sorted(user("run", "-n", 2, "--", "./go.sh").stdout.splitlines()) == ["0 0 1", "1 0 1"]
+    done = user("run", "-n", 3, "--ranks-per-cell", 2, "--", "./go.sh")
+    assert sorted(done.stdout.splitlines()) == ["0 0 2", "1 1 2", "2 0 1"]
 
 
 def test_a_flood_is_held_back_near_the_end_of_memory_but_not_for_ever(user):

@@ -55,6 +55,13 @@ void *hidden_symbol(const char *name);
 /* The function of that name that this library hides, unless it is the MPI library's own. */
 void *profilers_function(const char *name);
 
+/* cells.c */
+bool info_says(handle info, const char *key, const char *wanted);
+/* For the info of MPI_COMM_TYPE_HW_GUIDED. */
+bool is_guided_by_node(handle info);
+/* All ranks call this after the library's MPI_Comm_split_type. For those that split by node it replaces `part`. */
+int regroup_by_cell(handle comm, bool is_by_node, int key, handle info, handle *part);
+
 /* files.c. Set once MPI_Finalize has freed MPI_COMM_SELF, if the program may still open its first file. */
 extern bool opens_without_self;
 

@@ -1,4 +1,5 @@
 /* The MPI calls that the fabric must know about only under MPICH. */
+#include "fabric/mpi/shared_windows.h"
 #include "mpich.h"
 #include <time.h>
 
@@ -12,6 +13,7 @@ REPLACES(Session_finalize, WHILE_BLOCKING(WHILE_FREEING(LIBRARY(MPI_Session_fina
  * alone. MPICH does not poll in it. */
 #define POLLS_FIRST(name) \
     EXPORT int name(int window) { \
+        if (shared_window(window)) return shared_sync(); \
         if (transport_was_opened()) let_library_progress(); \
         return NEXT(name)(window); \
     }
@@ -21,7 +23,6 @@ int PMPI_Comm_split(ARGS(long));
 
 /* MPICH numbers the nodes of each MPI_COMM_WORLD from 0, and so takes spawned processes to share their parents'. */
 static int leave_alone(int *part, int info) {
-    enum { MPI_INFO_NULL = 0x1c000000 };
     int together = *part;
     if (together == MPI_COMM_NULL) return 0;
     return PMPI_Comm_split(together, own_id(), 0, (long)part, 0, 0, 0, 0, 0, 0, 0, 0)
@@ -29,13 +30,17 @@ static int leave_alone(int *part, int info) {
                ?: info == MPI_INFO_NULL ? 0 : LIBRARY(MPI_Comm_set_info, *part, info);
 }
 
-#define SPLITS_BY_HARDWARE(name) \
-    EXPORT int name(int comm, int type, int key, int info, int *part) { \
-        type = current_split_type(type); \
-        int error = NEXT(name)(comm, type, key, info, part); \
-        return error || type > MPI_COMM_TYPE_HW_UNGUIDED ? error : leave_alone(part, info); \
-    }
-BOTH_NAMES(SPLITS_BY_HARDWARE, Comm_split_type)
+static int split(int comm, int type, int key, int info, int *part) {
+    enum { MPI_COMM_TYPE_SHARED = 1, MPI_COMM_TYPE_HW_GUIDED = 2, MPI_COMM_TYPE_RESOURCE_GUIDED = 4 };
+    int error = LIBRARY(MPI_Comm_split_type, comm, type, key, info, part);
+    if (!error && type <= MPI_COMM_TYPE_HW_UNGUIDED) error = leave_alone(part, info);
+    if (error) return error;
+    bool is_guided = type == MPI_COMM_TYPE_HW_GUIDED || type == MPI_COMM_TYPE_RESOURCE_GUIDED;
+    bool is_by_node = type == MPI_COMM_TYPE_SHARED || (is_guided && is_guided_by_node(info));
+    return regroup_by_cell(comm, is_by_node, key, info, part);
+}
+
+REPLACES(Comm_split_type, split(a, current_split_type(b), c, d, (int *)e))
 
 /* MPICH reads the wall clock, which would count the hours between two incarnations, and may step back at a move. So
  * only the first value is the wall clock's, which programs take seeds from. As in MPICH, it counts from the full

@@ -1,7 +1,6 @@
 /* Spawning and connecting: two limits of MPICH's that need Towline's help. */
 #include "mpich.h"
 
-enum { MPI_INFO_NULL = 0x1c000000 };
 
 /* MPICH aborts at this many words in a request to its launcher. Only the root can count them, and all ranks must get
  * the error. So the root makes a short request, which pmi.c refuses. */

@@ -8,7 +8,6 @@
 #include "openmpi.h"
 #include <stdlib.h>
 
-enum { MPI_PROC_NULL = -2 };
 
 struct buffered {
     struct note note; /* by the program's request */

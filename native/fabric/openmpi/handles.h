@@ -35,6 +35,11 @@ typedef long handle;
 #define MPI_UINT64_T PREDEFINED(ompi_mpi_uint64_t)
 #define MPI_MAX PREDEFINED(ompi_mpi_op_max)
 #define MPI_ERRORS_RETURN PREDEFINED(ompi_mpi_errors_return)
+#define MPI_INFO_NULL PREDEFINED(ompi_mpi_info_null)
+#define MPI_REPLACE PREDEFINED(ompi_mpi_op_replace)
+#define MPI_NO_OP PREDEFINED(ompi_mpi_op_no_op)
+enum { MPI_PROC_NULL = -2, MPI_LOCK_EXCLUSIVE = 1, MPI_MODE_NOCHECK = 1 };
+enum { MPI_WIN_CREATE_FLAVOR = 10, MPI_WIN_FLAVOR_SHARED = 4, MPI_WIN_MODEL = 11, MPI_WIN_UNIFIED = 0 };
 /* The last communicator whose attributes MPI_Finalize deletes while MPI still works. */
 #define FREED_LAST MPI_COMM_SELF
 #define MPI_IN_PLACE ((void *)1)

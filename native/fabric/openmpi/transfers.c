@@ -1,6 +1,6 @@
 /* Mends the accesses to windows that Open MPI's path for networks gets wrong. */
 #include "fabric/mpi/bounds.h"
-#include "fabric/mpi/collectives.h"
+#include "fabric/mpi/shared_windows.h"
 #include "openmpi.h"
 #include <stdlib.h>
 #include <string.h>
@@ -116,7 +116,8 @@ static void check(handle window, int rank, long place, int count, handle type) {
     if (type && !builtin_size(type)) check_bounds(window, rank, place, count, type, LOWER_END);
 }
 
-#define ACCESSES(name, ...) REPLACES(name, (__VA_ARGS__, UNTIL_IN_RANGE(LIBRARY(MPI_##name, ARGS()))))
+#define ACCESSES(name, ...) \
+    REPLACES(name, SHARED_##name(int, (__VA_ARGS__, UNTIL_IN_RANGE(LIBRARY(MPI_##name, ARGS())))))
 ACCESSES(Put, check(h, d, e, f, g))
 ACCESSES(Rput, check(h, d, e, f, g))
 ACCESSES(Get, check(h, d, e, f, g))
@@ -129,9 +130,11 @@ ACCESSES(Fetch_and_op, mend_pairs(&c, &c, &c, 1, f))
 /* It has one argument more than ARGS. */
 #define FETCHES(name) \
     EXPORT int name(ARGS(long), handle *request) { \
-        check(l, g, h, i, j); \
-        mend_pairs(&c, &f, &j, i, k); \
-        return UNTIL_IN_RANGE(HIDDEN(name)(ARGS(), request)); \
+        return SHARED_Rget_accumulate(int, request, ({ \
+                                          check(l, g, h, i, j); \
+                                          mend_pairs(&c, &f, &j, i, k); \
+                                          UNTIL_IN_RANGE(HIDDEN(name)(ARGS(), request)); \
+                                      })); \
     }
 BOTH_NAMES(FETCHES, Rget_accumulate)
 
@@ -186,4 +189,4 @@ static int swap(const void *new, const void *compared, void *old, handle type, i
     return UNTIL_IN_RANGE(LIBRARY(MPI_Compare_and_swap, new, compared, old, type, rank, place, window));
 }
 
-REPLACES(Compare_and_swap, swap((void *)a, (void *)b, (void *)c, d, e, f, g))
+REPLACES(Compare_and_swap, SHARED_Compare_and_swap(int, swap((void *)a, (void *)b, (void *)c, d, e, f, g)))

@@ -1,7 +1,6 @@
 /* Mends the locks and flushes of windows, where Open MPI's path for networks differs from its path within a node. */
 #include "fabric/mpi/bounds.h"
-#include "fabric/mpi/collectives.h"
-#include "fabric/mpi/notes.h"
+#include "fabric/mpi/shared_windows.h"
 #include "openmpi.h"
 #include <pthread.h>
 #include <stdlib.h>
@@ -66,13 +65,15 @@ static int free_window(handle *window) {
     return LIBRARY(MPI_Win_free, window);
 }
 
-REPLACES(Win_lock, POLLS_FIRST(lock(a, b, c, d)))
-REPLACES(Win_unlock, POLLS_FIRST(unlock(a, b)))
-REPLACES(Win_lock_all, POLLS_FIRST(LIBRARY(MPI_Win_lock_all, a, b)))
-REPLACES(Win_unlock_all, POLLS_FIRST(LIBRARY(MPI_Win_unlock_all, a)))
-REPLACES(Win_flush, POLLS_FIRST(LIBRARY(MPI_Win_flush, a, b)))
-REPLACES(Win_flush_local, POLLS_FIRST(LIBRARY(MPI_Win_flush_local, a, b)))
-REPLACES(Win_flush_all, POLLS_FIRST(LIBRARY(MPI_Win_flush_all, a) ?: flush_locked(HIDDEN(PMPI_Win_flush), a)))
-REPLACES(Win_flush_local_all,
-         POLLS_FIRST(LIBRARY(MPI_Win_flush_local_all, a) ?: flush_locked(HIDDEN(PMPI_Win_flush_local), a)))
-REPLACES(Win_free, WHILE_BLOCKING(free_window((handle *)a)))
+REPLACES(Win_lock, IF_SHARED(d, shared_lock(shared, a, b, c), POLLS_FIRST(lock(a, b, c, d))))
+REPLACES(Win_unlock, IF_SHARED(b, shared_unlock(shared, a), POLLS_FIRST(unlock(a, b))))
+REPLACES(Win_lock_all, IF_SHARED(b, shared_lock_all(shared, a), POLLS_FIRST(LIBRARY(MPI_Win_lock_all, a, b))))
+REPLACES(Win_unlock_all, IF_SHARED(a, shared_unlock_all(shared), POLLS_FIRST(LIBRARY(MPI_Win_unlock_all, a))))
+REPLACES(Win_flush, FLUSHES(b, POLLS_FIRST(LIBRARY(MPI_Win_flush, a, b))))
+REPLACES(Win_flush_local, FLUSHES(b, POLLS_FIRST(LIBRARY(MPI_Win_flush_local, a, b))))
+#define FLUSH_ALL(all, one) FLUSHES(a, POLLS_FIRST(LIBRARY(all, a) ?: flush_locked(HIDDEN(one), a)))
+REPLACES(Win_flush_all, FLUSH_ALL(MPI_Win_flush_all, PMPI_Win_flush))
+REPLACES(Win_flush_local_all, FLUSH_ALL(MPI_Win_flush_local_all, PMPI_Win_flush_local))
+REPLACES(Win_sync, FLUSHES(a, LIBRARY(MPI_Win_sync, a)))
+REPLACES(Win_free, IF_SHARED(a ? *(handle *)a : 0, shared_free(shared, (handle *)a),
+                             WHILE_BLOCKING(free_window((handle *)a))))

@@ -137,6 +137,7 @@ def next_job(queue: Queue, words: Sequence[str], text: str, caller: Caller, alia
         env=env,
         time_s=request.time_s,
         cores_per_rank=1,
+        cells=caller.spec.cells and replace(caller.spec.cells, most_ranks=[]),
         stdin=ours.stdin,
         made=caller.spec.made and replace(caller.spec.made, stdin=[]),
         before=ours.before,

@@ -58,6 +58,7 @@ _OPTIONS = [
     *(click.option("--" + name.replace("_", "-"), hidden=True) for name in REMOVED_SETTINGS),
     click.option("--cores-per-rank", type=int, metavar="N", help="For threads. Default: 1."),
     click.option("--memory-per-rank", metavar="SIZE", help="Such as 2G."),
+    click.option("--ranks-per-cell", type=int, metavar="N", help="How many ranks share a node, and stay together."),
     click.option(
         "--site", "sites", metavar="NAME", multiple=True, shell_complete=site_names, help="Run only here. Repeatable."
     ),

@@ -17,7 +17,7 @@ from towline.cli.common import as_ranges, harmless, placement
 from towline.cli.progress_views import span as span
 from towline.protocol.api import PilotStatus, SiteStatus
 from towline.protocol.ensembles import Legs, by_submission, summarise
-from towline.protocol.jobs import ENDED, JobState, JobStatus, ProgramSize, StoryLine
+from towline.protocol.jobs import ENDED, Cells, JobState, JobStatus, ProgramSize, StoryLine
 from towline.protocol.lags import lags, mean_lost_s
 from towline.protocol.networks import TCP
 from towline.protocol.reasons import in_one_line
@@ -183,6 +183,11 @@ def _array(jobs: Sequence[JobStatus], legs: Legs) -> RenderableType:
     return Group(*lines, *behind)
 
 
+def _cell_size(cells: Cells) -> str:
+    sizes = " or ".join(map(str, sorted(set(cells.most_ranks))))
+    return f"of up to {sizes} rank{'s' * (sizes != '1')}" + ", each kept on one node" * cells.are_whole
+
+
 def _program_size(program: ProgramSize) -> str:
     memory = f" and {size(program.memory_bytes)}" if program.memory_bytes else ""
     return f"{program.ranks} rank{'s' * (program.ranks > 1)} of {program.cores} core{'s' * (program.cores > 1)}{memory}"
@@ -194,6 +199,7 @@ def job_details(job: JobStatus) -> RenderableType:
         ("State", state(job) + plain(f": {job.reason}" if job.reason else "")),
         ("Ranks", f"{job.ranks}" + (f" on {where(job)}" if where(job) else "")),
         *((f"Program {number}", _program_size(each)) for number, each in enumerate(job.sizes, 1)),
+        *([("Cells", _cell_size(job.cells))] if job.cells and job.ranks > 1 else []),
         ("Submitted", _clock(job.submitted_at)),
     ]
     if job.ended_at:

@@ -193,6 +193,7 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     checkpoint_every: str | None = None
     cores_per_rank: int | None = None
     memory_per_rank: str | None = None
+    ranks_per_cell: int | None = None
     sites: list[str] = []
     vendors: Literal["one", "any"] | None = None
     raw_calls: Literal["check", "allow"] = "check"
@@ -246,6 +247,8 @@ class Job(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
             raise ValueError("`max_slowdown` must be a number from 1 up, such as 1.5")
         for delivery in self.deliver:
             parse_delivery(delivery)
+        if self.ranks_per_cell is not None and self.ranks_per_cell < 1:
+            raise ValueError("`ranks_per_cell` must be at least 1")
         if self.retries < 0:
             raise ValueError("`retries` cannot be negative")
         if (self.needs_at_least or 0) < 0:

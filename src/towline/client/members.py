@@ -31,8 +31,9 @@ from towline.programs.machine import Machine
 from towline.programs.resolve import Resolver
 from towline.programs.text_inputs import text_inputs
 from towline.protocol.base import Refusal
+from towline.protocol.cells import has_real_nodes_memory
 from towline.protocol.deployment import Deployment
-from towline.protocol.jobs import WRITABLE_VARIABLE, JobSpec, MadeAtSubmission, SuccessCheck
+from towline.protocol.jobs import WRITABLE_VARIABLE, Cells, JobSpec, MadeAtSubmission, SuccessCheck
 from towline.protocol.providers import ScriptSettings
 from towline.protocol.sizes import check_size
 from towline.store.tree_in import Filled
@@ -254,6 +255,8 @@ def _member(
         max_uncopied_s=parse_duration(job.max_uncopied) if job.max_uncopied else None,
         cores_per_rank=job.cores_per_rank or 1,
         memory_per_rank_bytes=parse_size(job.memory_per_rank) if job.memory_per_rank else None,
+        ranks_per_cell=job.ranks_per_cell,
+        cells=Cells(are_whole=bundle.mpi.makes_shared_windows() or has_real_nodes_memory(env)),
         sites=job.sites,
         site_software=list(scope.sites_software),
         priority=job.priority,

@@ -64,6 +64,7 @@ class Linkage:
     soname: str = ""
     glibc_release: int = 0  # N of the newest GLIBC_2.N among its symbols' versions
     versions: tuple[str, ...] = ()  # those that it defines
+    makes_shared_windows: bool = False  # it calls MPI_Win_allocate_shared, from any language
 
     @property
     def uses_origin(self) -> bool:
@@ -211,7 +212,8 @@ def parse_linkage(data: mmap.mmap | bytes) -> Linkage:
     tables = (at for address in tags.get(DT_VERDEF, ()) for at in _offsets_of(address, segments))
     versions = tuple(text_at(places[0] + name) for at in tables for name in _version_names(data, at))
     rpath = () if runpath else rpath
-    return Linkage(machine, loader, is_library, needed, rpath, runpath, opens, soname, release, versions)
+    shares = any(data.find(name, places[0], end) >= 0 for name in (b"in_allocate_shared", b"WIN_ALLOCATE_SHARED"))
+    return Linkage(machine, loader, is_library, needed, rpath, runpath, opens, soname, release, versions, shares)
 
 
 def _offsets_of(address: int, segments: Sequence[Segment]) -> list[int]:

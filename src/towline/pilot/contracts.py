@@ -22,6 +22,7 @@ from typing import Protocol, runtime_checkable
 
 from towline.host.home import Home
 from towline.net.link import Link
+from towline.pilot.cells import NodeCells
 from towline.pilot.fence import NoFence
 from towline.pilot.page import NodePage
 from towline.pilot.run_directory import RunPath
@@ -94,6 +95,8 @@ class NodeContext:
     network_dir: Path | None = None  # if its ranks use a libfabric provider: where that keeps its shared memory
     blame_provider: Callable[[str], None] = lambda text: None  # like `break_off`, and the site then avoids it
     blame_disk: Callable[[str], None] = lambda text: None  # the node then gets no new job for a while
+    cells: NodeCells = field(default_factory=NodeCells)
+    need_whole_cells: Callable[[str], None] = lambda text: None  # like `break_off`. The text says what a rank has done
     looks: list[Look] = field(default_factory=list)  # what this node has seen of the submitter's machine. It only grows
 
     @cached_property

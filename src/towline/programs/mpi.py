@@ -36,6 +36,7 @@ _REMEDY = (
     "Submit it with --open-mpi DIR, where DIR holds an Open MPI 4.1 or 5 that has libfabric, such as Debian's or that "
     "of `conda create -p DIR -c conda-forge openmpi=5`. The program need not be rebuilt"
 )
+_OF_MPI = re.compile(r"libmpi|MPI\.")
 _ASKING_LIMIT_S = 30
 _PRINT_VERSION = """
 import ctypes, sys
@@ -84,6 +85,14 @@ class MpiChoice:
         best = max(self._uses, key=lambda use: (use.evidence, use.mpi == "intel", use.mpi == "mpich"), default=None)
         intel = next((use for use in self._uses if use.mpi == "intel"), None)
         return intel if intel and best and best.mpi == "mpich" else best
+
+    def makes_shared_windows(self) -> bool:
+        """Whether a program that the job runs may do so. MPI's own libraries and bindings name every call."""
+        binaries = [use.binary for use in self._uses if use.evidence >= Evidence.SPELT_OUT]
+        files = (each for binary in binaries for each in (binary.own, *binary.libraries.values()))
+        return any(
+            each.linkage.makes_shared_windows and not _OF_MPI.match(os.path.basename(each.path)) for each in files
+        )
 
     def _own_mpich(self, library_path: LibraryPath) -> Loaded | None:
         """The library of MPICH's ABI that the deciding binary would load on this machine."""

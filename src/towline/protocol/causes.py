@@ -116,6 +116,12 @@ class FileLacking(NodeTrouble, frozen=True):
     """Its site lacks a file that could not travel with the checkpoint."""
 
 
+class NeedsWholeCells(NodeTrouble, frozen=True):
+    """A rank has done something that works only within one real node. See cells.py."""
+
+    words = "{text}, so from here on each cell is kept on one node"
+
+
 class NetworkFault(NodeTrouble, frozen=True):
     """Messages to or from its ranks were lost."""
 
@@ -149,5 +155,5 @@ class EpochOver(Cause, frozen=True):
     site: str
 
 
-NodeBreakage = NodeUnavailable | NodeFault | FileLacking | NetworkFault | DataUnreadable
+NodeBreakage = NodeUnavailable | NodeFault | FileLacking | NeedsWholeCells | NetworkFault | DataUnreadable
 Breakage = NodeBreakage | PilotEnded | RanksMissing | EpochOver

@@ -42,12 +42,20 @@ class Program(Record):
     slots_by_node: list[int] = []  # of a batch script: the nodes that it asks for. Empty: one. See queue_nodes.py
 
 
-class ProgramSize(msgspec.Struct, frozen=True):
+class ProgramSize(msgspec.Struct, frozen=True, omit_defaults=True):
     """How many ranks run one of a job's programs, and what each of them gets."""
 
     ranks: int
     cores: int
     memory_bytes: int | None
+    ranks_per_cell: int = 1  # so many consecutive ranks must be on one node. It divides `ranks`
+
+
+class Cells(Record):
+    """See cells.py."""
+
+    most_ranks: list[int] = []  # of a cell, in each of `cells.groups_of`. Empty until the coordinator has chosen
+    are_whole: bool = False  # each is kept on one node
 
 
 class SuccessCheck(Record):
@@ -135,6 +143,8 @@ class JobSpec(Record):
     max_uncopied_s: float | None = None  # the most work that may be saved at one site only
     cores_per_rank: int = 1
     memory_per_rank_bytes: int | None = None
+    ranks_per_cell: int | None = None  # as the user has asked
+    cells: Cells | None = None  # None: each rank is alone, as in a job of an earlier release
     sites: list[str] = []  # empty: any
     priority: int = 0
     retries: int = 0
@@ -273,6 +283,7 @@ class JobStatus(Record):
     work_lost: bool = False  # it had to end before the work that it was ending with was saved, and `reason` says why
     held: bool = False
     sizes: list[ProgramSize] = []  # of each program, if they differ
+    cells: Cells | None = None
     slowdown: float | None = None  # while it spans sites: how many times as long its steps are measured to take
     lead: Endpoint | None = None  # the proxy to ask for live output, while there is one
     starting_lead: Endpoint | None = None  # the proxy that is to be `lead`, until the job is known to run

@@ -88,3 +88,4 @@ class Since:
     SERIAL_LEGS = 6  # a process says which program it runs, and the last leg of one must give the success text
 
     # Level 7 is this release's.
+    CELLS = 7  # splits by node, shared windows and `gethostid` go by the cell, in a job that has cells

@@ -1,6 +1,6 @@
 """The variables by which Slurm, PBS, LSF and Grid Engine tell a program about its job.
 
-- Those that say which work to do are true in every job. They describe each rank as alone on its node, as MPI does, so
+- Those that say which work to do are true in every job. They describe a rank's cell as its node, as MPI does, so
   they never change at a move.
 - A batch script also has its job's id and nodes, as under `sbatch`. One with directives has just what its queue
   would set: see batch/variables.py.

@@ -43,6 +43,8 @@ def refusal(sites: dict[str, Site], job: JobSubmitted) -> str | None:
     if (cores := max(size.cores for size in sizes)) > most_cores:
         return f"it can never fit: a rank needs {cores} cores, and the largest node has {most_cores}"
     fitting = ranks_per_node(sites, job)
+    if not fitting and (cell := max(size.ranks_per_cell for size in sizes)) > 1:
+        return f"it can never fit: no node has the cores and memory for a cell of {cell} ranks. Lower --ranks-per-cell"
     if not fitting:
         needed_gb = max(size.memory_bytes or 0 for size in sizes) / 1e9
         return f"it can never fit: a rank needs {needed_gb:.3g} GB of memory, and no node with enough cores has that"

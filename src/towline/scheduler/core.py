@@ -171,6 +171,10 @@ class Scheduler:
         """Why such a job could never run here, if so."""
         return admission.refusal(self.state.sites, job)
 
+    def ranks_per_node(self, job: JobSubmitted) -> list[int]:
+        """At each site where such a job could run."""
+        return list(admission.ranks_per_node(self.state.sites, job).values())
+
     def reason(self, job: JobId) -> str | None:
         """Why the job waits, in one line."""
         if entry := self.state.backlog.entries.get(job):

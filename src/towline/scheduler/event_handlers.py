@@ -162,6 +162,8 @@ class EventHandlers:
                 self._broke(job)
             case events.JobVacated() if job.gang:
                 self._vacated(job, job.gang)
+                if event.resized and event.resized.sizes != job.spec.sizes:
+                    self._resize(job, event.resized)
                 if event.lacking_site:
                     self._keep_off(job, event.lacking_site)
             case events.JobAvoids():
@@ -273,6 +275,16 @@ class EventHandlers:
                 job.wait.refused_by.clear()
             job.wait.refused_by |= nodes
         state.wind_down(job)
+
+    def _resize(self, job: Job, new: events.JobSubmitted) -> None:
+        """It holds no slots, and needs as many as before."""
+        state, spec = self._state, job.spec
+        state.drop_claim(job)
+        spec.ranks, spec.cores_per_rank, spec.sizes = new.ranks, new.cores_per_rank, new.sizes
+        spec.memory_per_rank_bytes, job.measured.components = new.memory_per_rank_bytes, None
+        job.misfit, job.per_node = refusal(state.sites, spec), ranks_per_node(state.sites, spec)
+        if not job.ended:
+            state.refile(job)
 
     def _vacated(self, job: Job, gang: Gang) -> None:
         state = self._state

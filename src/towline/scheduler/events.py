@@ -31,7 +31,7 @@ class JobSubmitted(Record):
     ranks: int
     cores_per_rank: int = 1
     memory_per_rank_bytes: int | None = None
-    # The sizes of its programs, if they differ. packing.py says what the three fields above then mean.
+    # The sizes of its programs, if they differ or have whole cells. See packing.py for the three fields above.
     sizes: list[ProgramSize] = []
     sites: list[str] = []  # where it may run; empty: anywhere
     time_s: float | None = None
@@ -123,6 +123,7 @@ class JobVacated(Record):
 
     job: JobId
     lacking_site: str = ""  # it lacks an open file or an instruction, so the job keeps to any others that hold it
+    resized: JobSubmitted | None = None  # its ranks and their sizes, which change once if its cells become whole
 
 
 class JobAvoids(Record):

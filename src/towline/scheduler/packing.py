@@ -1,4 +1,4 @@
-"""Packs the ranks of a job whose programs differ in their cores or memory.
+"""Packs the ranks of a job whose programs differ in their cores or memory, or whose cells must be whole.
 
 The rest of the scheduler counts such a job in cores, as if each were a rank: its `ranks` is the sum of its cores, and
 its `cores_per_rank` is 1. Only here is it known which cores must be on one node, and how much memory goes with them.
@@ -69,10 +69,11 @@ def usable_slots(programs: Sequence[ProgramSize], node: Space) -> int:
 
 @functools.lru_cache(maxsize=1024)  # the members of an array all ask the same
 def _usable_slots(programs: tuple[ProgramSize, ...], node: Space) -> int:
-    if any(each.cores > node.slots or (each.memory_bytes or 0) > node.memory_bytes for each in programs):
+    cells = (_totals([each], [each.ranks_per_cell]) for each in programs)
+    if any(slots > node.slots or memory_bytes > node.memory_bytes for slots, memory_bytes in cells):
         return 0
     slots, memory_bytes = _totals(programs)
-    nodes = len(pack(programs, [node] * sum(each.ranks for each in programs)))
+    nodes = len(pack(programs, [node] * sum(each.ranks // each.ranks_per_cell for each in programs)))
     if _is_small(programs, nodes):
         least = _fewest_spaces(programs, [node] * nodes)
         nodes = least + bisect.bisect_left(range(least, nodes), True, key=lambda count: fits(programs, [node] * count))
@@ -104,7 +105,7 @@ def _fill(programs: Sequence[ProgramSize], spaces: Sequence[Space], spread_over:
     """No node gets more than its part of a program, except of the program that has the most cores in all."""
     starts = [0, *itertools.accumulate(program.ranks for program in programs)]
     left = {index: range(starts[index], starts[index + 1]) for index in range(len(programs))}
-    order = sorted(left, key=lambda index: (-programs[index].cores, -(programs[index].memory_bytes or 0)))
+    order = sorted(left, key=lambda index: _totals([programs[index]], [-programs[index].ranks_per_cell]))
     main = max(programs, key=lambda each: each.ranks * each.cores)
     packed: list[Packed] = []
     for space in spaces:
@@ -112,12 +113,13 @@ def _fill(programs: Sequence[ProgramSize], spaces: Sequence[Space], spread_over:
             break
         ranks, slots, memory_bytes = list[int](), 0, 0
         for index in order:
-            program = programs[index]
+            program, cell = programs[index], programs[index].ranks_per_cell
             count = min(len(left[index]), max(space.slots - slots, 0) // program.cores)
             if program is not main:
-                count = min(count, math.ceil(program.ranks / spread_over))
+                count = min(count, math.ceil(program.ranks / spread_over / cell) * cell)
             if program.memory_bytes and space.memory_bytes < math.inf:
                 count = min(count, int(max(space.memory_bytes - memory_bytes, 0) // program.memory_bytes))
+            count -= count % cell
             ranks += left[index][:count]
             left[index] = left[index][count:]
             slots += count * program.cores
@@ -157,7 +159,8 @@ def _leftovers(programs: Sequence[ProgramSize], left: tuple[int, ...], space: Sp
         program = programs[index]
         is_limited = program.memory_bytes and free.memory_bytes < math.inf
         by_memory = int(free.memory_bytes // (program.memory_bytes or 1)) if is_limited else left[index]
-        return max(0, min(left[index], free.slots // program.cores, by_memory))
+        count = max(0, min(left[index], free.slots // program.cores, by_memory))
+        return count - count % program.ranks_per_cell
 
     begun: list[tuple[tuple[int, ...], Space]] = [((), space)]
     while begun:
@@ -166,7 +169,7 @@ def _leftovers(programs: Sequence[ProgramSize], left: tuple[int, ...], space: Sp
         if index == len(programs) - 1:
             yield (*rest, left[index] - largest)
             continue
-        for count in range(largest + 1):
+        for count in range(0, largest + 1, program.ranks_per_cell):
             smaller = Space(free.slots - count * program.cores, free.memory_bytes - count * (program.memory_bytes or 0))
             begun.append(((*rest, left[index] - count), smaller))
 

@@ -7,6 +7,7 @@ from collections.abc import Iterable
 
 from towline.protocol.api import MAX_JOBS_PER_REQUEST, Branch, PutFiles
 from towline.protocol.base import Refusal
+from towline.protocol.cells import groups_of
 from towline.protocol.datasets import MAX_DATASETS
 from towline.protocol.delivery import MAX_DELIVERIES, STATE_NAME, roots_for
 from towline.protocol.deployment import Deployment
@@ -119,6 +120,10 @@ def _check_spec(spec: JobSpec) -> None:
     for each in list[JobSpec | Program]([spec, *spec.programs]):
         _require(each.cores_per_rank is None or each.cores_per_rank > 0, "a rank needs at least one core")
         _require(each.memory_per_rank_bytes is None or each.memory_per_rank_bytes > 0, "a rank needs some memory")
+    _require(spec.ranks_per_cell is None or 0 < spec.ranks_per_cell <= MAX_RANKS, "a cell needs at least one rank")
+    if spec.cells and (sizes := spec.cells.most_ranks):
+        _require(len(sizes) == len(groups_of(spec)) and min(sizes) > 0, "its cells do not match its programs")
+    _require(all(sum(each.slots_by_node) in (0, each.ranks) for each in spec.programs), "its nodes lack some slots")
     _require(0 <= spec.retries <= MAX_RETRIES, f"retries must be 0 to {MAX_RETRIES}")
     check_priority(spec.priority)
 

@@ -12,6 +12,7 @@ from math import inf
 
 from towline.coordinator.state import baselines
 from towline.coordinator.state.accounts import charge, held_until_at, slots_by_site
+from towline.coordinator.state.cells import shape_of
 from towline.coordinator.state.context import Context, Stopwatch, Transition
 from towline.coordinator.state.dispatch import Dispatch
 from towline.coordinator.state.early_launches import EarlyLaunches
@@ -351,7 +352,9 @@ class Incarnations:
         if len(spans) > MAX_SPANS:
             for key in sorted(spans, key=lambda key: spans[key].start_s)[: MAX_SPANS // 20]:
                 spans.drop(key)
-        context.tell(news.JobVacated(job=job.id, lacking_site=incarnation.lacking_site))
+        spec = context.tables.specs[job.id]
+        resized = shape_of(spec) if spec.cells and spec.cells.are_whole else None
+        context.tell(news.JobVacated(job=job.id, lacking_site=incarnation.lacking_site, resized=resized))
 
 
 def span_of(incarnation: IncarnationRecord, end_at: float | None) -> RunSpan:

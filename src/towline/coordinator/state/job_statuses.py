@@ -64,6 +64,7 @@ class JobStatuses:
             cause=cause,
             ranks=spec.ranks,
             sizes=spec.differing_sizes,
+            cells=spec.cells,
             incarnations=job.incarnations,
             checkpoints=job.checkpoints,
             user=job.user,

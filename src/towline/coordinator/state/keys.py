@@ -94,7 +94,7 @@ def _comparable(spec: JobSpec) -> JobSpec:
     spec = replace(spec, inputs=spec.submitted_inputs or spec.inputs, submitted_inputs=None, bundle=None)
     # These follow from the software, and older clients do not send them.
     spec.built_with = spec.mpi_version = spec.neighbour_order = ""
-    spec.former_content_ids, spec.first_script, spec.made = [], None, None
+    spec.former_content_ids, spec.first_script, spec.made, spec.cells = [], None, None, None
     spec.inherited_deliveries = msgspec.UNSET
     spec.datasets = [replace(each, root="") for each in spec.datasets]
     if spec.queue:

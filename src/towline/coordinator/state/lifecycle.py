@@ -3,7 +3,10 @@
 import itertools
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from towline.coordinator.state.baselines import command_of
+from towline.coordinator.state.cells import make_cells_whole, shape_of
 from towline.coordinator.state.chains.dependencies import Dependencies
 from towline.coordinator.state.checkpoints import Checkpoints
 from towline.coordinator.state.context import Context, Transition
@@ -30,7 +33,7 @@ from towline.coordinator.state.turns import take_first
 from towline.coordinator.state.user_events import UserEvents
 from towline.protocol import orders, stops
 from towline.protocol.base import JobId
-from towline.protocol.causes import DataUnreadable, NetworkFault
+from towline.protocol.causes import DataUnreadable, NeedsWholeCells, NetworkFault
 from towline.protocol.jobs import JobSpec
 from towline.scheduler import events as news
 from towline.scheduler import instructions as plans
@@ -79,18 +82,12 @@ def _memory_bytes(spec: JobSpec, ranks: list[int]) -> int:
 
 
 def describe(job: JobId, user: str, spec: JobSpec) -> news.JobSubmitted:
-    sizes, first = spec.differing_sizes, spec.size_at(0)
-    return news.JobSubmitted(
+    return replace(
+        shape_of(spec),
         job=job,
         user=user,
-        ranks=sum(size.ranks * size.cores for size in sizes) if sizes else spec.ranks,
-        cores_per_rank=1 if sizes else first.cores,
-        memory_per_rank_bytes=None if sizes else first.memory_bytes,
-        sizes=sizes,
-        sites=spec.sites,
         compiled_for=spec.compiled_for,
         any_vendor=spec.any_vendor,
-        max_slowdown=spec.max_slowdown,
         max_uncopied_s=spec.max_uncopied_s,
         time_s=spec.time_s,
         uncut_s=spec.longest_step_s if spec.checkpoint == "files" else None,
@@ -242,6 +239,12 @@ class Lifecycle:
                 self.user_events.taken(job, report)
             case orders.Carried():
                 context.apply(job, events.NetworkMeasured(report.network))
+            case orders.Broken(cause=NeedsWholeCells() as cause) if job.is_live:
+                if remedy := make_cells_whole(context, job.id):
+                    context.apply(job, events.StopWanted(misfit := stops.NeverFits(f"{cause.text}, {remedy}")))
+                    context.apply(job, events.TerminationWanted("failed", misfit))
+                else:
+                    context.apply(job, events.Broke(cause))
             case orders.Broken():
                 if isinstance(report.cause, NetworkFault) and report.cause.provider:
                     failure = ProviderFailure(failed_at=context.unix_s, text=report.cause.text[:MAX_LINE_CHARS])

@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from towline.coordinator.state.admission import check_deliveries, check_key, check_specs
+from towline.coordinator.state.cells import warning_on_cells, with_sized_cells, words_on_cells
 from towline.coordinator.state.chains.followed import has_settled
 from towline.coordinator.state.chains.legs import needing
 from towline.coordinator.state.chains.recounts import Recounts
@@ -38,6 +39,7 @@ from towline.coordinator.state.story import page_keys
 from towline.coordinator.state.tied_events import inherited_puts
 from towline.protocol.api import roots_of
 from towline.protocol.base import Digest, JobId, Refusal
+from towline.protocol.cells import sizes_to_pack
 from towline.protocol.jobs import JobSpec
 from towline.protocol.levels import FIRST_LEVEL, LEVEL
 from towline.protocol.user_events import UserEvent
@@ -86,7 +88,7 @@ class Submissions:
         context = self._context
         check_specs(specs, context.deployment)
         check_deliveries(specs, user, context.deployment, is_fenced=context.tables.meta.fenced_from_job > 0)
-        shapes = {(*s.sizes, *s.sites): s for s in specs}
+        shapes = {(*s.sizes, *sizes_to_pack(s), *s.sites): s for s in with_sized_cells(context, specs)}
         for spec in shapes.values():
             shape = describe("", user, spec)
             shape.uncut_s = None  # an estimate that fits no pilot fails only its own job
@@ -293,7 +295,7 @@ class Submissions:
         for earlier in filter(None, map(tables.jobs.get, pending.replaced)):  # the rerun delivers to the same places
             context.apply(earlier, DeliveryGivenUp())
         jobs, repeats = [], {old: str(tables.meta.next_job + index) for index, old in enumerate(pending.reruns)}
-        for index, spec in enumerate(pending.specs):
+        for index, spec in enumerate(with_sized_cells(context, pending.specs)):
             job = self._new_job(str(tables.meta.next_job), pending.user, name, spec)
             if spec.queue and spec.member is not None and not spec.queue.array_id:
                 spec = replace(spec, queue=replace(spec.queue, array_id=str(tables.meta.next_job - index)))
@@ -303,7 +305,7 @@ class Submissions:
             tables.meta.next_job += 1
             tables.specs.put(job.id, needing(spec, repeats) if repeats and spec.waits else spec)
             where = " and ".join(self._replication.holders(spec.inputs))
-            context.narrate(job, "submitted", f"submitted by {job.user}; its inputs are durable at {where}")
+            self._narrate_submission(job, spec, f"submitted by {job.user}; its inputs are durable at {where}")
             if not index:
                 self._recounts.tell_doubts(name, job)
             start = pending.starts[index] if pending.starts else None
@@ -321,6 +323,11 @@ class Submissions:
         self.repeats.add(pending.user, pending.once)
         self._retention.close_upload(name)
         return jobs
+
+    def _narrate_submission(self, job: Job, spec: JobSpec, text: str) -> None:
+        self._context.narrate(job, "submitted", text + words_on_cells(spec))
+        if warning := warning_on_cells(spec):
+            self._context.narrate(job, "warning", warning)
 
     def _note_rerun(self, job: Job, event: Repeated) -> None:
         later = filter(None, map(self._context.tables.jobs.get, event.earlier.reruns if event.earlier else ()))
@@ -346,13 +353,13 @@ class Submissions:
         jobs = [str(tables.meta.next_job + index) for index in range(len(specs))]
         tables.meta.next_job += len(jobs)
         tables.submissions.put(name, Submission(jobs=jobs, level=LEVEL, asked_in=tables.meta.revision))
-        for each, spec in zip(jobs, specs, strict=True):
+        for each, spec in zip(jobs, with_sized_cells(context, specs), strict=True):
             job = self._new_job(each, caller.user, name, spec)
             if (old := repeated.get(spec.member)) and spec.deliveries:
                 tries = filter(None, map(tables.jobs.get, [old.id, *old.reruns]))
                 spec = _after(spec, [other.id for other in tries if not has_settled(context, other)])
             tables.specs.put(each, spec if each == jobs[0] else _in_turn(spec, each))
-            context.narrate(job, "submitted", f"submitted by the script of job {caller.id}")
+            self._narrate_submission(job, spec, f"submitted by the script of job {caller.id}")
             if old:
                 self._note_rerun(job, Repeated(old.id, old, [], from_checkpoint=False, is_called=True))
             introduce(context, self._replication, job)

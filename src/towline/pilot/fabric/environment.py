@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from towline.host.mpich import library_dirs
 from towline.host.native import NATIVE_DIR
 from towline.pilot.contracts import RankSetup
+from towline.protocol.cells import Seat
 from towline.protocol.levels import Since
 
 SETTINGS = {
@@ -33,7 +34,7 @@ SETTINGS = {
     "UCX_DEBUG_SIGNO": "0",
     "UCX_MEM_EVENTS": "no",
     "MPI4PY_MPIABI": "mpich",
-    # Scripts find their place on a node by these.
+    # Scripts find their place on a node by these. A rank that is in a cell gets other values.
     "MPI_LOCALRANKID": "0",
     "MPI_LOCALNRANKS": "1",
     # Near the end of its memory, a rank holds a flood of small messages back for so many seconds. If nothing has moved
@@ -56,13 +57,20 @@ TOPOLOGY = f"""<?xml version="1.0" encoding="UTF-8"?>
 
 
 def setup_for(
-    counts: Sequence[int], rank: int, parent_port: str | None = None, memory_bytes: int | None = None
+    counts: Sequence[int],
+    rank: int,
+    parent_port: str | None = None,
+    memory_bytes: int | None = None,
+    seat: Seat | None = None,
 ) -> RankSetup:
     """For one process of an MPI_COMM_WORLD that has `counts` of each executable. A spawned one has a `parent_port`."""
     program = next(index for index, end in enumerate(itertools.accumulate(counts)) if rank < end)
     env = {"PMI_RANK": str(rank), "PMI_SIZE": str(sum(counts)), "TOWLINE_APPNUM": str(program)}
     if memory_bytes:
         env["TOWLINE_FLOOD_BYTES"] = str(memory_bytes - min(_FLOOD_RESERVE_BYTES, memory_bytes // 10))
+    if seat:
+        env |= {"MPI_LOCALRANKID": str(seat.rank), "MPI_LOCALNRANKS": str(seat.ranks)}
+        env["TOWLINE_CELL"] = f"{seat.first_slot},{seat.ranks}"  # for native/image/shim.c
     if parent_port:
         env |= {"PMI_SPAWNED": "1", "TOWLINE_PARENT_PORT": parent_port}
         env["MPIR_CVAR_CH4_COMM_CONNECT_TIMEOUT"] = "0"  # it waits for its parent through any move or fault

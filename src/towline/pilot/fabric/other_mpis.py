@@ -75,5 +75,5 @@ def open_mpis_ranks(mpichs: Mapping[str, str]) -> dict[str, str]:
     """The variables by which scripts tell ranks apart under `mpirun`."""
     env = dict.fromkeys(("OMPI_COMM_WORLD_RANK", "PMIX_RANK"), mpichs["PMI_RANK"])
     env |= dict.fromkeys(("OMPI_COMM_WORLD_SIZE", "OMPI_WORLD_SIZE", "OMPI_UNIVERSE_SIZE"), mpichs["PMI_SIZE"])
-    env |= dict.fromkeys(("OMPI_COMM_WORLD_LOCAL_RANK", "OMPI_COMM_WORLD_NODE_RANK"), "0")
-    return env | dict.fromkeys(("OMPI_COMM_WORLD_LOCAL_SIZE", "OMPI_WORLD_LOCAL_SIZE"), "1")
+    env |= dict.fromkeys(("OMPI_COMM_WORLD_LOCAL_RANK", "OMPI_COMM_WORLD_NODE_RANK"), mpichs["MPI_LOCALRANKID"])
+    return env | dict.fromkeys(("OMPI_COMM_WORLD_LOCAL_SIZE", "OMPI_WORLD_LOCAL_SIZE"), mpichs["MPI_LOCALNRANKS"])

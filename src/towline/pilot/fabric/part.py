@@ -12,6 +12,7 @@ from collections.abc import Sequence
 import msgspec
 
 from towline.host.tasks import together
+from towline.pilot.cells import USES
 from towline.pilot.contracts import Frozen, NodeContext, RankSetup
 from towline.pilot.fabric import addresses, environment, in_flight, parcel_rings, placement
 from towline.pilot.fabric.direct import DirectSockets
@@ -104,6 +105,7 @@ class Fabric:
         self.aborted: asyncio.Future[tuple[int, int]] = asyncio.get_running_loop().create_future()
         """The process and the code of the first MPI_Abort. That process then exits with the code."""
         self._step, self._run_dir = step, context.run_dir
+        context.cells.add(context.launch.spec, step, context.run_dir)
         placed = step.ranks_by_node(node.ranks for node in context.launch.nodes)
         nodes = [
             msgspec.structs.replace(node, held=list(ranks))
@@ -232,6 +234,8 @@ class Fabric:
                 match self._reports.recv(64).split():
                     case [process, b"abort", code] if self._step.includes(int(process)) and not self.aborted.done():
                         self.aborted.set_result((int(process), int(code)))
+                    case [process, b"needs-cell", use] if self._step.includes(int(process)) and int(use) < len(USES):
+                        self._context.need_whole_cells(f"{self._step.name_of(int(process))} {USES[int(use)]}")
                     case [b"talks"] | [b"network"] | [_, b"finishes", _]:
                         if self._direct:
                             self._direct.look_now()
@@ -246,7 +250,8 @@ class Fabric:
 
     def rank_setup(self, rank: int) -> RankSetup:
         size = self._context.launch.spec.size_at(self._step.slot_of(rank))
-        return environment.setup_for(self._step.counts, rank, memory_bytes=size.memory_bytes)
+        seat = self._context.cells.seat_of(self._step.id_of(rank))
+        return environment.setup_for(self._step.counts, rank, memory_bytes=size.memory_bytes, seat=seat)
 
     def spawned(self) -> list[int]:
         return [self._step.id_of(each) for each in self._mailboxes if is_spawned(each)]
@@ -355,6 +360,7 @@ class Fabric:
             self._network.thaw()
 
     async def close(self) -> None:
+        self._context.cells.forget(self._step)
         if self._reports:
             asyncio.get_running_loop().remove_reader(self._reports)
             self._reports.close()

@@ -11,6 +11,7 @@ from typing import NamedTuple
 import msgspec
 
 from towline.pilot.files.replica.mounts import MOUNTS_TABLE
+from towline.pilot.image.cell_memory import CellMemory, overlaps
 from towline.pilot.image.open_files import NodeFiles
 from towline.pilot.image.pagemap import (
     MemoryMap,
@@ -93,6 +94,9 @@ class MappedFiles:
             return False
         return region.path.startswith(self._run_dir) or self.place(region) == Place("job", MOUNTS_TABLE)
 
+    def is_made_in_shared_memory(self, region: Region) -> bool:
+        return region.path in self._node.made_in_shared_memory
+
     def place(self, region: Region) -> Place | None:
         """None if the file can no longer be reached by any name."""
         key = (region.path, region.inode)
@@ -114,14 +118,20 @@ class MappedFiles:
 
 class AddressSpace:
     def __init__(
-        self, remote: RemoteProcess, memory: MemoryMap, vdso: int, excluded: Sequence[Run], files: MappedFiles
+        self,
+        remote: RemoteProcess,
+        memory: MemoryMap,
+        vdso: int,
+        excluded: Sequence[Run],
+        files: MappedFiles,
+        cell: CellMemory | None = None,
     ) -> None:
         self.mappings: list[Mapping] = []
         self.runs: list[SavedRun] = []  # by rising address
         self.unreadable: list[Mapping] = []  # with pages to save, so they must be opened up for the copy
         self.shared: list[tuple[Region, Mapping]] = []  # views of files that have no name
         self.outside_files: dict[bytes, os.stat_result] = {}
-        self._remote, self._memory, self._files = remote, memory, files
+        self._remote, self._memory, self._files, self._cell = remote, memory, files, cell
         left_out = _starts_to_leave_out(memory.regions, excluded, files)
         with open_pagemap(remote.pid) as pagemap:
             self._pagemap = pagemap.fileno()
@@ -165,7 +175,7 @@ class AddressSpace:
             if not mapping.source:
                 if is_shared:
                     self.shared.append((region, mapping))
-                    return shared_pages_in_use(self._remote, region)
+                    return self._shared_pages(region)
                 return everything if mapping.protection or region.own_bytes else []
             if mapping.opened_for_writing and not mapping.source.root:
                 raise Unsupported(
@@ -178,6 +188,13 @@ class AddressSpace:
         known = self._memory.own_and_guard_pages.get(region.start)
         own, mapping.guards = known or own_and_guard_pages(self._remote, self._pagemap, region)
         return own
+
+    def _shared_pages(self, region: Region) -> list[Run]:
+        if not self._cell:
+            return shared_pages_in_use(self._remote, region)
+        if self._files.is_made_in_shared_memory(region) or not (own := self._cell.take_pages(region)):
+            return []  # the first is stored as a file
+        return list(overlaps(shared_pages_in_use(self._remote, region), own))
 
     def _add_pages(self, mapping: Mapping, runs: list[Run]) -> None:
         mapping.filled = True

@@ -4,13 +4,14 @@ import os
 import re
 import signal
 import struct
-from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
+from towline.pilot.cells import NodeCells
 from towline.pilot.contracts import CannotCut
 from towline.pilot.image import copies, event_files
 from towline.pilot.image.address_space import AddressSpace, MappedFiles
+from towline.pilot.image.cell_memory import Identity
 from towline.pilot.image.clocks import RankClocks
 from towline.pilot.image.isolation import Isolation
 from towline.pilot.image.limits import read_limits
@@ -152,7 +153,7 @@ def capture_rank(
             read_again_if_pending(remote, timers, pending_infos)
             memory_map = node.memory_maps.pop(pid)
             memory_map = MemoryMap(remote) if report.has_collected_again else memory_map
-            space = AddressSpace(remote, memory_map, report.vdso, report.excluded, node.mapped)
+            space = AddressSpace(remote, memory_map, report.vdso, report.excluded, node.mapped, captured.files.cell)
             process.state = _capture_process(remote, report, found, status, space, captured.files)
             process.state.timers, process.state.pending_infos = timers, pending_infos
         except Unsupported as error:
@@ -237,11 +238,18 @@ def _pending_signals(pid: int, report: Report, found: procfs.Stat, status: dict[
     return own | int(status[b"ShdPnd"], 16) & ~_IGNORED_SIGNALS
 
 
-def check_nothing_is_shared(ranks: Sequence[CapturedRank]) -> None:
-    """Ranks may be restored on different nodes, each with its own copy of a file that has no name."""
-    holders = Counter(file for captured in ranks for file in captured.files.unnamed_numbers)
+def note_what_is_shared(ranks: Sequence[CapturedRank], cells: NodeCells) -> None:
+    """Ranks of different cells may be restored on different nodes, each with its own copy of a file without a name."""
+    holders: dict[Identity, dict[int, list[CapturedRank]]] = {}  # by file, and by the first rank of their cell
+    for captured in sorted(ranks, key=lambda each: each.rank):
+        for file in captured.files.unnamed_numbers:
+            holders.setdefault(file, {}).setdefault(cells.members(captured.rank)[0], []).append(captured)
     for captured in ranks:
         for file, path in captured.files.written_unnamed.items():
-            if holders[file] > 1:
+            if len(holders[file]) > 1:
                 name = os.fsdecode(path.removesuffix(procfs.DELETED))
                 raise CannotCut(f"rank {captured.rank} shares memory with another rank ({name}). Use MPI's windows")
+        for file, number in captured.files.unnamed_numbers.items():
+            first, *others = holders[file][cells.members(captured.rank)[0]]
+            if others:
+                captured.image.shared_in_cell[number] = first.rank, first.files.unnamed_numbers[file]

@@ -16,6 +16,7 @@ from typing import BinaryIO
 import msgspec
 
 from towline.pilot.image import epolls, event_files, sparse
+from towline.pilot.image.cell_memory import CellMemory, Identity
 from towline.pilot.image.copies import MAX_COPY_BYTES
 from towline.pilot.image.paths import Roots
 from towline.pilot.image.records import Descriptor, FileStatus, Lock, OpenFile, Pipe, Place, RankImage
@@ -24,8 +25,6 @@ from towline.pilot.image.sockets import Sockets
 from towline.pilot.process import procfs
 from towline.pilot.process.node_objects import SHARED_MEMORY_DIR, is_shared_memory
 from towline.pilot.process.remote_process import RemoteProcess
-
-Identity = tuple[int, int]  # device and inode
 
 _PLAIN_DEVICES = (b"/dev/null", b"/dev/zero", b"/dev/full", b"/dev/random", b"/dev/urandom")
 _SYS_TEE = 276
@@ -63,7 +62,8 @@ class NodeFiles:
 class OpenFiles:
     """`stdio` is what the proxy gave the rank."""
 
-    def __init__(self, stdio: Sequence[Identity], node: NodeFiles) -> None:
+    def __init__(self, stdio: Sequence[Identity], node: NodeFiles, cell: CellMemory | None = None) -> None:
+        self.cell = cell
         self.files: list[OpenFile] = []
         self.pipes: list[Pipe] = []
         self.sockets = Sockets()
@@ -109,8 +109,12 @@ class OpenFiles:
             found = os.stat(here := self.roots.fence.on_node(path))
             number = image.shared_memory_names[path] = self.number_unnamed(identity(found), path, writable=path in made)
             image.shared_memory_status[number] = FileStatus.of(found)
-            self.unnamed[number] = self.unnamed[number] or self._spill(os.fsdecode(here))
+            self._keep_content(identity(found), os.fsdecode(here))
         image.borrowed_names = sorted(paths - self.node.made_in_shared_memory)
+
+    def _keep_content(self, file: Identity, handle: str) -> None:
+        if not self.unnamed[number := self.unnamed_numbers[file]] and (not self.cell or self.cell.takes_content(file)):
+            self.unnamed[number] = self._spill(handle)
 
     def note(self, remote: RemoteProcess, hidden: Container[int]) -> list[Descriptor]:
         return [self._note_one(remote, fd) for fd in procfs.descriptors(remote.pid) if fd not in hidden]
@@ -200,7 +204,7 @@ class OpenFiles:
             file.place = self.roots.place_of_unlinked(*identity(found))
             if not file.place:
                 file.kind, file.number = "unnamed", self.number_unnamed(identity(found), path, writable=writable)
-                self.unnamed[file.number] = self.unnamed[file.number] or self._spill(handle)
+                self._keep_content(identity(found), handle)
                 if path.startswith(_MEMFD):
                     with open(handle, "rb") as memfd:
                         self.memfd_seals[file.number] = fcntl.fcntl(memfd, _F_GET_SEALS) & _CARRIED_SEALS

@@ -101,7 +101,7 @@ class StablePaths:
             entries = (ours.pop(entry, entry) for entry in env["LD_LIBRARY_PATH"].split(":"))
             env = {**env, "LD_LIBRARY_PATH": ":".join(entries)}
         env = {name: ":".join(map(self.of_path, value.split(":"))) for name, value in env.items()}
-        pins = {**pinned, "TOWLINE_HOST": env.get("TOWLINE_HOST", "")}
+        pins = {**pinned, **{name: env.get(name, "") for name in ("TOWLINE_HOST", "TOWLINE_CELL")}}
         for name in ("LD_PRELOAD", "LD_LIBRARY_PATH"):
             paths = env.get(name, "").split(":")
             pins[name] = ":".join(itertools.takewhile(lambda path: path.startswith(_OUR_LIBRARIES), paths))

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import math
 import os
@@ -28,8 +29,9 @@ from towline.pilot.image.capture import (
     NodeAtCut,
     Report,
     capture_rank,
-    check_nothing_is_shared,
+    note_what_is_shared,
 )
+from towline.pilot.image.cell_memory import CellMemory, Identity, makers_and_sizes
 from towline.pilot.image.copies import Copies
 from towline.pilot.image.filters import Filters
 from towline.pilot.image.frozen import FrozenImages, StoredPages
@@ -44,7 +46,7 @@ from towline.pilot.image.leftovers import (
     waits_for_all,
 )
 from towline.pilot.image.node_ids import NodeIds
-from towline.pilot.image.open_files import Identity, NodeFiles, OpenFiles, identity
+from towline.pilot.image.open_files import NodeFiles, OpenFiles, identity
 from towline.pilot.image.parking import Parked, park_all
 from towline.pilot.image.paths import LazyFiles, Roots, StablePaths
 from towline.pilot.image.rank_parent import RankParent
@@ -58,7 +60,7 @@ from towline.pilot.image.tasks import to_the_end
 from towline.pilot.process import layout, owner, procfs
 from towline.pilot.process.node_objects import NodeObjects
 from towline.pilot.process.pid_shares import blocks_of
-from towline.pilot.process.pids import PidTable, generations_of, rank_of
+from towline.pilot.process.pids import PidTable, generations_of, rank_of, share_restored_ids
 from towline.pilot.software import JobSoftware
 from towline.pilot.software.bundles import read_settings
 from towline.protocol.base import Digest
@@ -274,6 +276,8 @@ class Processes:
             pids.generation,
             pids.window,
             bind,
+            makers_and_sizes(images),
+            images,
         )
 
         async def load_rank(rank: int, image: RankImage) -> None:
@@ -295,6 +299,9 @@ class Processes:
         try:
             await together(load_rank(rank, image) for rank, image in images.items())
             self._names.check_names_are_free()
+            for members in self._whole_cells():
+                tables = {rank: self._ranks[rank].pids for rank in members if images[rank].processes}
+                share_restored_ids(tables, self._context.run_dir, self._rank_parent.pid)
             for rank, image in images.items():
                 if image.filters:
                     self._ranks[rank].filters.restore(image.filters, self._ranks[rank].pids.host_pid)
@@ -303,8 +310,13 @@ class Processes:
             }
         finally:
             self._is_loading = False
-            restoration.writable.close()
+            restoration.close()
             self._parked = Parked({p.pid: p for tree in restoration.trees for p in tree.everyone})
+
+    def _whole_cells(self) -> list[list[int]]:
+        """The ranks of each that has several here, in their order."""
+        cells = {members[0]: members for members in map(self._context.cells.members, self._ranks) if members[1:]}
+        return [[rank for rank in members if rank in self._ranks] for members in cells.values()]
 
     def _adopt(self, rank: int, entry: _Rank, stdio: Stdio | None) -> None:
         """Without `stdio`, it has no processes."""
@@ -529,7 +541,11 @@ class Processes:
 
     async def freeze(self, *, stay_parked: bool) -> Frozen:
         files = NodeFiles(self._roots, self._writable, self._context.data_dir)
-        ranks = [self._empty_capture(rank, entry, files) for rank, entry in self._ranks.items()]
+        cells = {members[0]: CellMemory() for members in self._whole_cells()}
+        ranks = [
+            self._empty_capture(rank, entry, files, cells.get(self._context.cells.members(rank)[0]))
+            for rank, entry in self._ranks.items()
+        ]
         times = [entry.time for entry in self._ranks.values()]
         steps = {rank: step for rank in self._ranks if (step := self._step_of(rank)) and not is_spawned(rank)}
         slots = {step.slot_of(step.rank_of(rank)) for rank, step in steps.items() if not step.is_serial}
@@ -573,7 +589,7 @@ class Processes:
         generation = self._new_pid_table().generation
         return NodeImages(version=IMAGE_VERSION, ranks={}, generation=generation, generations_held=sorted(held))
 
-    def _empty_capture(self, rank: int, entry: _Rank, files: NodeFiles) -> CapturedRank:
+    def _empty_capture(self, rank: int, entry: _Rank, files: NodeFiles, cell: CellMemory | None) -> CapturedRank:
         image = RankImage(
             version=IMAGE_VERSION,
             cpu_flags=entry.cpu_flags,
@@ -586,7 +602,7 @@ class Processes:
         image.filters = entry.filters.saved(
             entry.pids.program_pid, lambda: [*_with_offspring(script), *self.leftovers([rank])]
         )
-        return CapturedRank(rank, image, OpenFiles(entry.stdio, files), [])
+        return CapturedRank(rank, image, OpenFiles(entry.stdio, files, cell), [])
 
     async def _capture(
         self,
@@ -613,16 +629,25 @@ class Processes:
         mapped = MappedFiles(files, self._context.run_dir)
         node = NodeAtCut(parked, reports, {}, mapped, self._isolation, made, level)
 
+        described = {rank.rank: asyncio.Event() for rank in ranks}
+        pairs = (pair for members in self._whole_cells() for pair in itertools.pairwise(members))
+        follows = {later: described[earlier] for earlier, later in pairs}  # see cell_memory.py
+
         async def describe(rank: CapturedRank) -> None:
-            await self._run(node.read_ahead, parked.family(tops[rank.rank]))
-            arguments = (rank, tops[rank.rank], self._ranks[rank.rank].pids, self._ranks[rank.rank].time, node)
-            await asyncio.wrap_future(self._describing.submit(capture_rank, *arguments))
+            try:
+                await self._run(node.read_ahead, parked.family(tops[rank.rank]))
+                if rank.rank in follows:
+                    await follows[rank.rank].wait()
+                arguments = (rank, tops[rank.rank], self._ranks[rank.rank].pids, self._ranks[rank.rank].time, node)
+                await asyncio.wrap_future(self._describing.submit(capture_rank, *arguments))
+            finally:
+                described[rank.rank].set()
             if then:
                 await then(rank)
 
         # Describing a rank may empty and refill its pipes, so it must finish before any process is released.
         await to_the_end(*map(describe, ranks))
-        check_nothing_is_shared(ranks)
+        note_what_is_shared(ranks, self._context.cells)
 
     async def _capture_to_buffers(
         self, ranks: Sequence[CapturedRank], files: NodeFiles, buffers: dict[int, Buffer]

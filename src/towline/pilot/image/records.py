@@ -10,8 +10,8 @@ import msgspec
 from towline.protocol.base import Digest, Record, Refusal
 from towline.protocol.versions import decode_versioned
 
-# Versions 5 to 7 only add fields, each with a default that says what the version before meant.
-IMAGE_VERSION = 7
+# Versions 5 to 8 only add fields, each with a default that says what the version before meant.
+IMAGE_VERSION = 8
 _OLDEST_READABLE = 4
 
 
@@ -232,6 +232,8 @@ class RankImage(Record):
     owner: tuple[int, int] | None = None  # the user and group ids that it knows
     memfd_seals: dict[int, int] = {}
     filters: SavedFilters | None = None
+    # For each of `unnamed` that other ranks of its cell have too: the first such rank, and its number for the file.
+    shared_in_cell: dict[int, tuple[int, int]] = {}
 
 
 class NodeImages(Record):

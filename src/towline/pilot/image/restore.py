@@ -21,6 +21,7 @@ from towline.host.descriptors import memfd_create
 from towline.host.tasks import together
 from towline.pilot.contracts import NodeContext
 from towline.pilot.image import clocks, limits, rebuild
+from towline.pilot.image.cell_memory import Holder, end_of_views
 from towline.pilot.image.copies import Copies, get_file
 from towline.pilot.image.filling import WINDOWS_FD, Filling, Windows, filling_for, inherit
 from towline.pilot.image.paths import Roots
@@ -116,7 +117,7 @@ class Restored(NamedTuple):
 
 @dataclass
 class Restoration:
-    """The restore of one node's ranks. However it ends, the caller closes `writable` and dismisses all in `trees`."""
+    """The restore of one node's ranks. However it ends, the caller calls `close` and dismisses all in `trees`."""
 
     context: NodeContext
     rank_parent: RankParent
@@ -127,14 +128,23 @@ class Restoration:
     generation: int
     window: Window
     bind: Callable[[int, int], None]  # as for `Ranks.load`
+    cell_files: dict[Holder, tuple[Holder, int]]  # see `makers_and_sizes`
+    images: dict[int, RankImage]
     writable: WritableFiles = field(default_factory=WritableFiles)
     trees: list[Tree] = field(default_factory=list)
     _resumed_at: clocks.Readings | None = None  # the same for all ranks, so that those who shared a clock still do
+    _of_cells: dict[Holder, BinaryIO] = field(default_factory=dict)
+    _making: asyncio.Lock = field(default_factory=asyncio.Lock)
+    _cells_stack: contextlib.ExitStack = field(default_factory=contextlib.ExitStack)
     _windows: Windows = field(default_factory=Windows)
     _fetching: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(_CHUNKS_AT_ONCE))
 
     async def _run(self, function: Callable[[*_Arguments], _Result], *arguments: *_Arguments) -> _Result:
         return await asyncio.get_running_loop().run_in_executor(self.threads, function, *arguments)
+
+    def close(self) -> None:
+        self.writable.close()
+        self._cells_stack.close()
 
     async def restore(self, rank: int, image: RankImage, stdio: Sequence[int]) -> Restored:
         try:
@@ -196,6 +206,16 @@ class Restoration:
         return Restored(pid, ending, pids, time)
 
     async def _restore_unnamed(self, rank: int, image: RankImage, number: int, stack: contextlib.ExitStack) -> BinaryIO:
+        if not (first := image.shared_in_cell.get(number)):
+            return await self._make_unnamed(rank, number, end_of_views(image, number), stack)
+        async with self._making:
+            if first not in self._of_cells:
+                maker, size_bytes = self.cell_files[first]
+                self._of_cells[first] = await self._make_unnamed(*maker, size_bytes, self._cells_stack)
+        return self._of_cells[first]
+
+    async def _make_unnamed(self, rank: int, number: int, views_bytes: int, stack: contextlib.ExitStack) -> BinaryIO:
+        image = self.images[rank]
         states = filter(None, (process.state for process in image.processes))
         views = [mapping for state in states for mapping in state.mappings if mapping.unnamed == number]
         file: BinaryIO
@@ -215,7 +235,7 @@ class Restoration:
         else:
             file = stack.enter_context(tempfile.TemporaryFile(dir=self.context.data_dir))  # noqa: SIM115
         if (chunks := image.unnamed[number]) is None:
-            file.truncate(max(view.offset + view.size_bytes for view in views))
+            file.truncate(views_bytes)
         else:
             await get_file(self.context.reader, chunks, file)
         if borrowed:

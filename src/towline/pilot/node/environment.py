@@ -11,6 +11,7 @@ from towline.pilot.contracts import RankSetup
 from towline.pilot.fabric.other_mpis import CLASHING_VARIABLES, adapted, open_mpis_ranks
 from towline.pilot.software.bundles import read_settings, read_software, read_submitter
 from towline.protocol.base import JobId
+from towline.protocol.cells import cells_of, index_at
 from towline.protocol.deployment import EMBEDDED, Deployment
 from towline.protocol.jobs import JobSpec, Program
 from towline.protocol.queue_nodes import nodes_of, scripts_node
@@ -135,8 +136,12 @@ def _with_queue_variables(
         nodes = nodes_of(spec)
         facts.nodes, facts.ranks_per_node = len(nodes), len(nodes[0].slots)
         ours = dict.fromkeys(JOB_IDS, job) | node_variables(nodes)
-    elif submitter.node_variables:
-        described = node_variables(nodes_of(spec), rank or 0)
+    elif submitter.node_variables or (spec.cells and max(spec.cells.most_ranks) > 1):
+        own = index_at(rank or 0, cells := cells_of(spec))
+        if "PMI_SPAWNED" not in env:
+            facts.node, facts.rank_on_node = own, (rank or 0) - cells[own].slots.start
+            facts.nodes, facts.ranks_per_node = len(cells), max(len(cell.slots) for cell in cells)
+        described = node_variables(cells, own) if submitter.node_variables else {}
         ours |= {name: described[name] for name in submitter.node_variables}
     given = spec.env.keys() - (spec.queue.exported if spec.queue else ())
     env = true_variables(facts) | env | {name: value for name, value in ours.items() if name not in given}

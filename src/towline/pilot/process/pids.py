@@ -5,9 +5,10 @@ processes of a job have one id: they share $TMPDIR, and name files after their i
 for that, see `pid_shares.py`.
 """
 
+import os
 import re
 import secrets
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
@@ -146,6 +147,16 @@ class PidTable:
     @staticmethod
     def withdraw(run_dir: RunPath, rank: int) -> None:
         _path(run_dir, rank).unlink(missing_ok=True)
+
+
+def share_restored_ids(tables: Mapping[int, PidTable], run_dir: RunPath, rank_parent: int) -> None:
+    """Lets the ranks of a cell know each other's processes. Those read their tables again before they go on."""
+    everyone = {host: known for table in tables.values() for host, known in table.restored.items()}
+    everyone.pop(rank_parent, None)  # each rank may know it by another id
+    for rank, table in tables.items():
+        others = {host: known for host, known in everyone.items() if host not in table.restored}
+        _path(run_dir, rank).write_bytes(b"".join(_PAIR.pack(others[host], host) for host in others), os.O_APPEND)
+        table.restored |= others
 
 
 def rank_of(pid: int) -> int | None:

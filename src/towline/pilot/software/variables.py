@@ -11,6 +11,7 @@ from collections.abc import Collection
 from towline.pilot.run_directory import RunPath
 from towline.pilot.software.in_python import WITHHELD
 from towline.pilot.software.left_behind import CannotShow
+from towline.protocol.cells import cells_of
 from towline.protocol.jobs import JobSpec
 from towline.protocol.queue_nodes import nodes_of
 from towline.protocol.queue_variables import HIDDEN_FROM_MPI, NODE_FILE, QUEUE_VARIABLE
@@ -31,7 +32,7 @@ class WatchedVariables:
         self._withheld: Collection[str] = [name for name in names if not name.startswith(_PROBED_BY_LIBRARIES)]
         has_queue = spec.batch or submitter.queue_signs or submitter.node_variables
         if has_queue:
-            lines = (f"{node.name}\n" * len(node.slots) for node in nodes_of(spec))
+            lines = (f"{node.name}\n" * len(node.slots) for node in (nodes_of(spec) if spec.batch else cells_of(spec)))
             (run_dir / NODE_FILE).write_bytes("".join(lines).encode())
         if watched := [*(HIDDEN_FROM_MPI if has_queue else ()), *self._withheld]:
             (run_dir / WITHHELD).symlink_to(os.fsencode("=".join(["", *watched, ""]))[:_LINK_BYTES])

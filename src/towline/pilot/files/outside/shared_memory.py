@@ -1,8 +1,9 @@
 """Gives each name in /dev/shm one owner, so that a job's result does not depend on which ranks share a node.
 
-The rank that makes a file there owns its name until the file is gone, and the file moves with that rank. If any other
-rank gives the name to a call, on any node, the job fails. A listing shows the files of all nodes, by way of stand-ins
-in the run directory, so that a glob fails in the same way.
+The rank that makes a file there owns its name until the file is gone, and the file moves with that rank. The other
+ranks of its cell may use it, once cells are whole. Each of those then has names of its own: see native/files/outside.c.
+If any other process gives the name to a call, on any node, the job fails. A listing shows the files of all nodes, by
+way of stand-ins in the run directory, so that a glob fails in the same way.
 
 Nothing is announced. A node that lacks a name asks all others. It first notes a name that it is about to make, so of
 two nodes that do so at once, at least one finds the other.
@@ -68,6 +69,7 @@ class SharedMemory:
     def __init__(self, context: NodeContext, exchange: Exchange, is_named: Callable[[bytes], bool]) -> None:
         """`is_named` tells the places in TOWLINE_WRITABLE, which are each node's own."""
         self._fail, self._exchange, self._is_named = context.fail, exchange, is_named
+        self._cells, self._need_whole_cells = context.cells, context.need_whole_cells
         self._on_node, self._objects = context.fence.on_node, NodeObjects(context.run_dir, context.fence)
         self.is_strict = context.launch.level >= Since.OWNED_SHM_NAMES
         self._elsewhere = context.run_dir / _ELSEWHERE
@@ -100,11 +102,26 @@ class SharedMemory:
         """For processes that have ended, and whose ids may be given to others."""
         owners = {path: self.owner_here(path) for path in self._taken_here()} if self.is_strict else {}
         for path, rank in owners.items():
-            if rank is not None and rank in ranks:
+            if rank is None or rank not in ranks:
+                continue
+            if heirs := [each for each in self._cells.members(rank) if each not in ranks]:
+                self._makers.setdefault(path, _Maker(rank, is_under_way=False))
+                self._note(path, heirs[0])
+            else:
                 self.abandoned.add(path)
                 self._objects.forget(rank, path)
                 with contextlib.suppress(FileNotFoundError):
                     os.unlink(self._on_node(path))
+
+    def _refuse(self, path: bytes, rank: int | None) -> None:
+        """For a name that another process owns. Whether that is of the rank's own cell shows once cells are whole."""
+        if rank is not None and self._cells.may_be_split(rank):
+            self._need_whole_cells(f"two ranks use {readable(path)}")
+        else:
+            self._fail(_two_ranks_use(path))
+
+    def _may_use(self, path: bytes, rank: int) -> bool:
+        return self.owner_here(path) in self._cells.members(rank)
 
     def _taken_here(self) -> list[bytes]:
         return [*(path for _, path in self._objects.made()), *self.abandoned]
@@ -127,14 +144,14 @@ class SharedMemory:
                 self.on_opened(path, rank)
         elif await self._ask_others(path):  # even if the file is here: several nodes may be on one host
             if self.is_strict:
-                self._fail(_two_ranks_use(path))
+                self._refuse(path, rank)
             elif not (path in self._missed or path in self._makers or os.path.lexists(self._on_node(path))):
                 self._missed[path] = asyncio.get_running_loop().call_later(PATIENCE_S, self._fail, _two_ranks_use(path))
 
     def on_opened(self, path: bytes, rank: int | None) -> None:
         is_checked = self.is_strict or not os.path.basename(path).startswith(_SEMAPHORE)
-        if is_checked and rank is not None and self.owner_here(path) not in (None, rank):
-            self._fail(_two_ranks_use(path))
+        if is_checked and rank is not None and self.owner_here(path) is not None and not self._may_use(path, rank):
+            self._refuse(path, rank)
 
     async def may_change(self, path: bytes, rank: int, *, is_file: bool) -> bool:
         """Whether it is the rank's own file, or becomes that now. A link or a folder could not move with the rank."""
@@ -146,10 +163,11 @@ class SharedMemory:
             if missed := self._missed.pop(path, None):
                 missed.cancel()
             if (self.is_strict or os.path.basename(path).startswith(_SEMAPHORE)) and await self._ask_others(path):
-                self._fail(_two_ranks_use(path))
-        if is_own := self.owner_here(path) == rank:
-            self._objects.note_made(rank, path)  # a cut drops the note of a file that is not there yet
-        return is_own
+                self._refuse(path, rank)
+        if (owner := self.owner_here(path)) is None or not self._may_use(path, rank):
+            return False
+        self._objects.note_made(owner, path)  # a cut drops the note of a file that is not there yet
+        return True
 
     async def on_bound(self, name: bytes, inode: int) -> None:
         """A process has tried to bind an abstract socket, and awaits the result. Each node's kernel lets one do so."""
@@ -181,7 +199,8 @@ class SharedMemory:
     async def on_listed_unseen(self, rank: int | None) -> None:
         """A static program opens /dev/shm, and cannot be shown stand-ins."""
         if self.is_strict:
-            here = [path for path in self._taken_here() if self.owner_here(path) not in (None, rank)]
+            allowed = [None, *(() if rank is None else self._cells.members(rank))]
+            here = [path for path in self._taken_here() if self.owner_here(path) not in allowed]
             for path in here or await self._ask_others(SHARED_MEMORY_DIR):
                 self._fail(_two_ranks_use(path))
 

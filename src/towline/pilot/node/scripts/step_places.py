@@ -3,6 +3,7 @@
 import bisect
 import os
 
+from towline.protocol.cells import StepCells
 from towline.protocol.jobs import JobSpec
 from towline.protocol.queue_nodes import count_list, host_list, nodes_of
 from towline.protocol.steps import Step, numbers_in
@@ -17,6 +18,7 @@ class StepPlaces:
         in_job = [bisect.bisect_right(starts, slot) - 1 for slot in self._slots]
         in_step = {node: index for index, node in enumerate(sorted(set(in_job)))}
         self._nodes, self._node_of = [nodes[node] for node in in_step], [in_step[node] for node in in_job]
+        self._step, self._cells = step, StepCells(spec, step) if spec.cells else None
         self._ranks_on: list[list[int]] = [[] for _ in in_step]
         for rank, node in enumerate(self._node_of):
             self._ranks_on[node].append(rank)
@@ -27,17 +29,18 @@ class StepPlaces:
         return pattern % {b"rank": rank, b"node": node, b"host": host, b"stream": stream}
 
     def host_name(self, rank: int) -> str:
-        """That of its slot. MPI takes each rank for a host of its own, so any further rank there gets a suffix."""
+        """That of its slot, for MPI. That takes each rank for a host, so any further rank there gets a suffix."""
         slot = self._slots[rank]
         earlier = self._slots[:rank].count(slot)
         return f"rank-{slot}-0-{earlier}" if earlier else f"rank-{slot}"
 
     def variables(self, rank: int, *, describes_size: bool) -> dict[str, str]:
         node, ranks, per_node = self._node_of[rank], len(self._slots), count_list(map(len, self._ranks_on))
+        seat = self._cells.seat_of(self._step.id_of(rank)) if self._cells else None
         values = {
             "SLURM_PROCID": rank,
             "SLURM_NODEID": node,
-            "SLURM_LOCALID": self._ranks_on[node].index(rank),
+            "SLURM_LOCALID": seat.rank if seat else self._ranks_on[node].index(rank),
             "SLURM_GTIDS": ",".join(map(str, self._ranks_on[node][:_MOST_LISTED])),
             "SLURMD_NODENAME": self._nodes[node].name,
             "SLURM_STEP_NODELIST": host_list(self._nodes),

@@ -1,13 +1,14 @@
 """Which ranks share a limit on memory. It touches nothing.
 
-A plain job's rank has its own. As under a queue, the launched ranks on a node that the script asked for share all of
-that node's memory. They may lie on several real nodes, each of which allows the whole of it.
+A plain job's rank has its own, and the ranks of a whole cell pool theirs. As under a queue, the launched ranks on a
+node that the script asked for share all of that node's memory. They may lie on several real nodes, each of which allows
+the whole of it.
 """
 
-import bisect
 from collections import Counter
 from typing import NamedTuple
 
+from towline.protocol.cells import cells_of, index_at
 from towline.protocol.jobs import JobSpec
 from towline.protocol.levels import Since
 from towline.protocol.queue_nodes import nodes_of
@@ -31,6 +32,7 @@ class Allowance(NamedTuple):
 class MemoryLimits:
     def __init__(self, spec: JobSpec, level: int) -> None:
         self._spec, self._level, self._nodes = spec, level, nodes_of(spec) if spec.batch else []
+        self._cells = cells_of(spec) if spec.cells and spec.cells.are_whole else []
         self._most_slots = Counter[int]()  # by component. A slot has its share of `--mem` on the fullest node
         for node in self._nodes:
             self._most_slots[node.component] = max(self._most_slots[node.component], len(node.slots))
@@ -38,10 +40,11 @@ class MemoryLimits:
     def allowance(self, step: Step, slot: int) -> Allowance:
         slot_bytes = self._spec.size_at(slot).memory_bytes or 0
         if not step.request:
-            return Allowance(slot_bytes, slot, step.number)
+            slots = self._cells[index_at(slot, self._cells)].slots if self._cells else range(slot, slot + 1)
+            return Allowance(slot_bytes * len(slots), slots.start, step.number)
         slots, shares = range(slot, slot + 1), 1
         if self._nodes:
-            node = self._nodes[bisect.bisect_right(self._nodes, slot, key=lambda each: each.slots.start) - 1]
+            node = self._nodes[index_at(slot, self._nodes)]
             slots, shares = node.slots, self._most_slots[node.component]
         if self._level >= Since.MEMORY_OF_A_NODE:
             return Allowance(slot_bytes * shares, slots.start)

@@ -1,0 +1,50 @@
+"""The cells of a node's ranks (protocol/cells.py): who may share with whom, and what their processes are told."""
+
+from towline.pilot.run_directory import RunPath
+from towline.protocol.cells import Seat, StepCells, cells_of, has_real_nodes_memory
+from towline.protocol.jobs import JobSpec
+from towline.protocol.steps import Step
+
+_WHOLE_FILE, _NAMES_FILE = "whole-cells", "cells-names"  # as in native/shim.h
+# By `enum cell_use` of native/fabric/cell.h.
+USES = (
+    "makes a shared window",
+    "signals a process that may be another rank's",
+    "uses System V shared memory, semaphores or queues",
+    "listens on a network socket",
+)
+
+
+class NodeCells:
+    def __init__(self) -> None:
+        self._steps: dict[int, StepCells] = {}
+        self._are_whole = False
+
+    def add(self, spec: JobSpec, step: Step, run_dir: RunPath) -> None:
+        """Before any of the step's ranks starts or is restored on this node."""
+        if not spec.cells:
+            return
+        self._steps[step.number] = StepCells(spec, step)
+        if spec.cells.are_whole and not self._are_whole:
+            self._are_whole = True
+            (run_dir / _WHOLE_FILE).touch()
+            if len(cells_of(spec)) > 1 and max(spec.cells.most_ranks) > 1 and not has_real_nodes_memory(spec.env):
+                (run_dir / _NAMES_FILE).touch()
+
+    def forget(self, step: Step) -> None:
+        self._steps.pop(step.number, None)
+
+    def _step_of(self, process: int) -> StepCells | None:
+        """A new step may have the ids of one that is yet to be forgotten."""
+        return next((each for each in reversed(self._steps.values()) if each.step.includes(process)), None)
+
+    def seat_of(self, process: int) -> Seat | None:
+        return cells.seat_of(process) if (cells := self._step_of(process)) else None
+
+    def may_be_split(self, process: int) -> bool:
+        return not self._are_whole and (seat := self.seat_of(process)) is not None and seat.ranks > 1
+
+    def members(self, process: int) -> list[int]:
+        """The ranks that are sure to be on its node, in their order. It is among them."""
+        cells = self._step_of(process) if self._are_whole else None
+        return cells.members(process) if cells else [process]

@@ -1,0 +1,87 @@
+"""Which cells a job gets, and when they are kept whole, on sites whose nodes have four and two slots."""
+
+import json
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from tests.support.lab import running_lab, site, trace, wait_until
+from tests.support.scenario import stock_run
+from towline.client import Client
+
+PROGRAM = Path(__file__).parents[1] / "fabric" / "programs" / "cells.c"
+# Nothing at submission shows that it shares memory.
+UNFORESEEN = """
+n=$MPI_LOCALRANKID; [ $n != 0 ] || echo "from $SLURM_PROCID" > /dev/shm/cells-test
+touch here$SLURM_PROCID; until [ $(ls here* | wc -l) = $SLURM_NTASKS ]; do sleep 0.05; done
+echo $SLURM_PROCID $(hostname) $(cat /dev/shm/cells-test)
+"""
+PLACES = "sh -c 'echo $SLURM_PROCID $(hostname) $SLURM_LOCALID $MPI_LOCALRANKID $MPI_LOCALNRANKS'"
+
+
+@pytest.fixture(scope="module")
+def lab(tmp_path_factory):
+    slots = {"wide": 4, "pair": 2}
+    sites = (site(name, slots_per_node=n, node_limit=3, max_nodes_per_pilot=3) for name, n in slots.items())
+    (shared := tmp_path_factory.mktemp("cells") / "shared").mkdir()
+    with running_lab(shared.with_name("lab"), trace(*sites), stores=1, gateways=1, shared=[str(shared)]) as lab:
+        yield lab
+
+
+def ended(lab, inputs, *words):
+    return outcome(lab, *lab.towline("submit", *words, cwd=inputs).stdout.split())
+
+
+def outcome(lab, job):
+    """The job's status, sorted output and history."""
+    lab.towline("wait", job, check=False)
+    status = json.loads(lab.towline("status", job, "--json").stdout)
+    return status, sorted(lab.towline("logs", job).stdout.splitlines()), lab.towline("history", job).stdout
+
+
+def script(inputs, directives, command):
+    (inputs / "job").write_text(f"#!/bin/sh\n#SBATCH {directives}\nsrun {command}\n")
+    return "job"
+
+
+def test_a_job_that_shares_nothing_sees_its_node_though_no_real_one_holds_it(lab, tmp_path):
+    status, lines, history = ended(lab, tmp_path, "--site", "pair", script(tmp_path, "-N 1 -n 4", PLACES))
+    assert lines == [f"{rank} rank-0 {rank} {rank} 4" for rank in range(4)]
+    assert status["cells"] == {"most_ranks": [4], "are_whole": False} and "ranks by cell: 4" in history
+    assert [len(each["nodes"]) for each in status["incarnations"]] == [2]
+
+
+def test_a_job_that_asks_for_no_nodes_gets_cells_that_all_its_sites_hold(lab, tmp_path):
+    _, lines, _ = ended(lab, tmp_path, "-n", 3, "--", "sh", "-c", PLACES)
+    assert lines == ["0 rank-0 0 0 2", "1 rank-0 1 1 2", "2 rank-2 0 0 1"]
+
+
+def test_sharing_that_was_not_foreseen_makes_the_cells_whole(lab, tmp_path):
+    (tmp_path / "share").write_text(UNFORESEEN)
+    job = script(tmp_path, "-N 2 --ntasks-per-node 3", "sh share")
+    status, lines, history = ended(lab, tmp_path, job)
+    assert lines == [f"{rank} rank-{rank // 3 * 3} from {rank // 3 * 3}" for rank in range(6)], status["reason"]
+    assert status["cells"]["are_whole"] and "from here on each cell is kept on one node" in history
+    status, _, _ = ended(lab, tmp_path, "--site", "pair", job)
+    assert status["state"] == "failed" and "Submit it with --ranks-per-cell 2" in status["reason"]
+
+
+@pytest.mark.parametrize(("sites", "size"), [(["wide", "pair"], 4), (["pair"], 2)])
+def test_a_node_is_divided_only_if_no_site_holds_it_and_a_kill_changes_nothing(lab, tmp_path, sites, size):
+    (inputs := tmp_path / "in").mkdir()
+    subprocess.run(["mpicc.mpich", "-O1", "-o", inputs / "model", PROGRAM, "-pthread"], check=True)
+    stop, command = lab.home.with_name("shared") / f"stop{size}", ["./model", "7", "100", "-"]
+    expected, _ = stock_run(inputs, 4, command, {"STOCK_CELL": str(size)})
+    options = [*(f"--site={name}" for name in sites), "--checkpoint-every=1s", f"--env=STOP={stop}"]
+    name = script(inputs, "-N 1 -n 4", "env PACE_US=50000 " + " ".join(command))
+    [job] = lab.towline("submit", *options, name, cwd=inputs).stdout.split()
+    with Client(lab.home) as client:
+        wait_until(lambda: client.status(job).checkpoints, 120)
+        lab.kill(wait_until(lambda: next((pilot.id for pilot in client.pilots() if job in pilot.jobs), None)))
+        wait_until(lambda: client.status(job).incarnations[-1].resumed_from, 120)
+    stop.touch()
+    status, lines, history = outcome(lab, job)
+    assert lines == sorted(expected.splitlines())
+    assert status["cells"] == {"most_ranks": [size], "are_whole": True} and "from here on" not in history
+    assert ("So they see nodes of 2" in history) == (size == 2)
