@@ -39,7 +39,7 @@ class StoreErrands:
         self._turns: dict[tuple[str, int], asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(TURNS_PER_SITE))
 
     def carry_out(
-        self, instruction: do.MakeDurable | do.CallOff | do.ProbeStorage | do.Collect | do.AnnounceHalt
+        self, instruction: do.MakeDurable | do.CallOff | do.Steer | do.ProbeStorage | do.Collect | do.AnnounceHalt
     ) -> None:
         admin = self._admin
         match instruction:
@@ -51,6 +51,8 @@ class StoreErrands:
                 task.add_done_callback(lambda _: self._copies.pop(ticket))
             case do.CallOff(ticket) if ticket in self._copies:
                 self._copies[ticket].cancel()
+            case do.Steer(site, orders):
+                self._start(lambda: admin.steer(site, orders), lambda state, result: state.steered(site, result))
             case do.ProbeStorage(site, spanned):
                 self._start(lambda: admin.usage(site, spanned), lambda state, result: state.probed(site, result))
             case do.Collect(site, audit):
@@ -74,7 +76,8 @@ class StoreErrands:
         make_durable = functools.partial(
             self._admin.make_durable, order.root, order.site, order.sources, urgency=order.urgency, afresh=order.afresh
         )
-        make_durable = functools.partial(make_durable, most_bytes=order.most_bytes, is_cut=order.is_cut)
+        make_durable = functools.partial(make_durable, most_bytes=order.most_bytes, is_cut=order.hold is not None)
+        make_durable = functools.partial(make_durable, hold=order.hold, priority=order.priority, stalls=order.stalls)
         if order.urgent or order.urgency == Urgency.REPAIR:
             return await make_durable(urgent=order.urgent)
         with self._admin.expecting_copy(order.root, order.site, order.sources):

@@ -74,6 +74,7 @@ class Intervals:
 
     # The stores, as the leader uses them
     probe_gap_s = _leases(per=4)
+    steering_gap_s = _leases(per=4, most_s=1.0)  # between two reports of a site's transfers
     copy_retry_s = _leases(per=8)
     cut_room_wait_s = _leases(per=4)  # how long a cut's copy keeps away from a site that is too full for it
     collection_rest_s = _leases(per=2)

@@ -74,6 +74,8 @@ class Keep(Record):
     archived: list[bytes] = []
     # Roots that have yet to count, and were written only at other sites, whose storage has been away for long.
     stranded: list[Digest] = []
+    # Roots that have yet to count, and that the site must confirm anew after this collection has begun.
+    unconfirmed: list[Digest] = []
 
 
 class Collected(Record):
@@ -439,7 +441,8 @@ class MarkRoots(Message):
     lasting: RootsChange
     roots: list[Stored]  # all the others
     helper: int | None = None  # a server of the site that has done so already
-    stranded: list[Digest] = []  # as in `Keep`
+    stranded: list[Digest] = []  # this and the next are as in `Keep`
+    unconfirmed: list[Digest] = []
 
 
 class Marked(Record):

@@ -175,6 +175,11 @@ class NothingCanCount(Cause, frozen=True):
     trouble: StorageTrouble
 
 
+class CutOutOfReach(Cause, frozen=True):
+    words = "it waits for its newest cut, which cannot be copied to a second site now: {trouble}"
+    trouble: StorageTrouble
+
+
 class LastCutFailed(Cause, frozen=True):
     problem: CutProblem
 
@@ -254,6 +259,7 @@ Wait = (
     | SavingLastCut
     | SiteMayHaveWork
     | NothingCanCount
+    | CutOutOfReach
     | LastCutFailed
     | StoppingRanks
     | Restarting

@@ -24,6 +24,7 @@ from towline.protocol.store import (
     Deliver,
     GetUsage,
     Halt,
+    Hold,
     Keep,
     Leader,
     MakeDurable,
@@ -32,10 +33,11 @@ from towline.protocol.store import (
     NoteHalt,
     RecordsId,
     RootsChange,
+    Steer,
     Sweep,
     Usage,
 )
-from towline.protocol.transfers import Urgency
+from towline.protocol.transfers import Priority, Tallies, Tally, Urgency
 from towline.store.api import StoreError
 from towline.store.deliveries import deliverer_of
 from towline.store.fleet import Fleet
@@ -111,9 +113,13 @@ class StoreAdmin:
             is_replica=len(self._fleet.network.deployment.coordinators) > 1,
         )
 
-    async def _ask_any(self, site: str, key: str, request: Message, reply: Any, prompt_tries: int = 0) -> Any:
+    async def _ask_any(
+        self, site: str, key: str, request: Message, reply: Any, prompt_tries: int = 0, skipped: int = 0
+    ) -> Any:
         """The first `prompt_tries` servers are given up on as soon as they are quiet, or slower than the next."""
-        return await self._ask_in_turn(self._fleet.ranked(site, key), request, reply, prompt_tries)
+        servers = self._fleet.ranked(site, key)
+        first = skipped % max(sum(not server.is_suspect() for server in servers), 1)
+        return await self._ask_in_turn([servers.pop(first), *servers], request, reply, prompt_tries)
 
     async def _ask_in_turn(self, servers: Sequence[Server], request: Message, reply: Any, prompt_tries: int) -> Any:
         server, *others = servers
@@ -145,7 +151,7 @@ class StoreAdmin:
                 del self._fetching[root]
                 self._fetch_ended.notify()
 
-    async def _confirm(self, site: str, request: MakeDurable, prompt_tries: int) -> Any:
+    async def _confirm(self, site: str, request: MakeDurable, prompt_tries: int, stalls: int) -> Any:
         """A source that still waits when the copies from it have ended is asked again, and then reads by itself."""
 
         async def ask_after_copies() -> Any:
@@ -153,14 +159,14 @@ class StoreAdmin:
                 await self._fetch_ended.until(lambda: request.root not in self._fetching)
                 await asyncio.sleep(_NEXT_COPY_S)
             waited = replace(request, asked_ago_s=now_s() - asked_at_s)
-            return await self._ask_any(site, request.root, waited, int, prompt_tries)
+            return await self._ask_any(site, request.root, waited, int, prompt_tries, stalls)
 
         asked_at_s = now_s()
         await asyncio.sleep(0)  # a root's sites are asked at the same moment, in any order
         if site not in request.sources or request.root not in self._fetching:
-            return await self._ask_any(site, request.root, request, int, prompt_tries)
+            return await self._ask_any(site, request.root, request, int, prompt_tries, stalls)
         patient = replace(request, copied_to=sorted(set(self._fetching[request.root])))
-        return await first_of(self._ask_any(site, request.root, patient, int, prompt_tries), ask_after_copies)
+        return await first_of(self._ask_any(site, request.root, patient, int, prompt_tries, stalls), ask_after_copies)
 
     async def make_durable(
         self,
@@ -173,22 +179,32 @@ class StoreAdmin:
         afresh: bool = False,
         most_bytes: int | None = None,
         is_cut: bool = False,
+        hold: Hold | None = None,
+        priority: Priority = Priority(),
+        stalls: int = 0,
     ) -> int:
         """Returns, with their size in bytes, once all that `root` reaches is hash-checked and fsynced at `site`.
 
         It is also the repair. From before the call, every collection at `site` must be told to keep `root`.
         `urgent`: a person waits, so it soon fails at a silent site for which another could stand in.
+        `stalls`: so many earlier tries came to a standstill, so their servers are passed over.
         It fails at a site whose servers are all hung: at once if a job waits and another site could stand in.
         """
         request = MakeDurable(leader=self._leader(), root=root, sources=list(sources), urgency=urgency, afresh=afresh)
-        request.most_bytes, request.is_cut = most_bytes, is_cut
+        request.most_bytes, request.is_cut, request.hold, request.priority = most_bytes, is_cut, hold, priority
         deployment, servers = self._fleet.network.deployment, self._fleet.servers(site)
         has_spare_site = len(self._fleet.search_order()) > deployment.copies
         prompt_tries = len(servers) - (site in sources or not has_spare_site) if urgent else 0
         is_pressing = has_spare_site and (urgent or afresh or urgency <= Urgency.MOVE)
         patience_s = 0.0 if is_pressing else max(SURELY_HUNG_S, deployment.timing.lease_s)
         with self.expecting_copy(root, site, sources):
-            return int(await unless_hung(self._confirm(site, request, prompt_tries), servers, patience_s))
+            return int(await unless_hung(self._confirm(site, request, prompt_tries, stalls), servers, patience_s))
+
+    async def steer(self, site: str, orders: list[Tally]) -> Tallies:
+        """The server that sums up the site's transfers passes their places on to the others."""
+        server = self._fleet.coordinating_server(site)
+        tallies: Tallies = await server.promptly(server.call(Steer(orders=orders), Tallies), None)
+        return tallies
 
     async def deliver(self, order: Round) -> Delivered:
         server = deliverer_of(self._fleet, order.target)
@@ -242,7 +258,7 @@ class StoreAdmin:
             change = change_from(base if (base := tickets[server].split("/")[1]) in bases else "")
             helper = next((each.index for each in marks), None)
             marking = MarkRoots(leader=self._leader(), ticket=tickets[server], lasting=change, roots=passing)
-            return replace(marking, helper=helper, stranded=kept.stranded)
+            return replace(marking, helper=helper, stranded=kept.stranded, unconfirmed=kept.unconfirmed)
 
         first, *others = sorted(tickets, key=lambda server: (self._fleet.is_slow_or_hung(server), server.index))
         try:

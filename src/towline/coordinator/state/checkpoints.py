@@ -6,6 +6,9 @@ them all in the same commit, so none counts afterwards.
 A cut may name chunks of earlier ones. So once one is stuck or lost, later cuts are asked to write everything again.
 Only if such a cut meets the same fate is the job restarted.
 
+A job that still runs does not wait for a cut that is partly on an absent server: it is cut again. One that has stopped
+waits for a cut that is out of reach for `patience_s`, or for as long as the work in it took if that is longer.
+
 A candidate whose copy is stuck or called off is kept, since it may be asked for again. It goes when a newer one is
 stored.
 """
@@ -18,13 +21,15 @@ from towline.coordinator.state.incarnations import Incarnations
 from towline.coordinator.state.machine import events
 from towline.coordinator.state.machine.bookkeeping import can_adopt
 from towline.coordinator.state.records import Candidate, Job
+from towline.coordinator.state.storage.places import Place, new_place
 from towline.coordinator.state.storage.replication import Copying, Replication
 from towline.protocol.base import JobId
 from towline.protocol.orders import CutFailed, CutStored
 from towline.protocol.stops import Displaced, StorageTrouble
-from towline.protocol.transfers import Urgency
+from towline.protocol.store import Hold
+from towline.protocol.transfers import Priority, Urgency
 from towline.scheduler import events as news
-from towline.scheduler.instructions import CopyCut, CutJob
+from towline.scheduler.instructions import CopyCut, CutJob, Reorder
 
 
 @dataclass
@@ -34,6 +39,7 @@ class _Progress:
     announced: bool = False  # this leader's scheduler knows of it
     overdue: bool = False  # stuck for so long that nobody waits for it any more
     asked_s: float = -inf  # when the scheduler last asked for its copy
+    place: Place | None = None  # of its copy, if the scheduler has given it one
     copying: Copying | None = None
 
 
@@ -44,6 +50,13 @@ class _Request:
     epoch: int
     cut: int
     id: int
+
+
+def _work_s(job: Job, candidate: Candidate) -> float:
+    """The run time that the cut holds, and the newest checkpoint does not."""
+    if (incarnation := job.incarnation) is None or incarnation.started_at is None:
+        return 0.0
+    return max(0.0, candidate.taken_at - max(incarnation.started_at, incarnation.useful_until_at))
 
 
 class Checkpoints:
@@ -60,6 +73,16 @@ class Checkpoints:
             job, events.CutAsked(order.copy_to, order.urgency, order.stay_parked, order.head_start_s)
         ):
             self._asked[job.id] = _Request(job.epoch, cut, order.request)
+            self._incarnations.active[job.id].placed_cut = cut, new_place(self._context, order.urgency, order.priority)
+
+    def reorder(self, job: Job, order: Reorder) -> None:
+        place, active = new_place(self._context, order.urgency, order.priority), self._incarnations.active.get(job.id)
+        if order.cut is None and active and active.incarnation.is_being_cut:
+            active.placed_cut = active.incarnation.asked_cut, place
+        for candidate in [each for each in job.candidates if each.cut == order.cut and each.copy_to]:
+            self._progress_of(job, candidate).place = place
+            if not (job.is_terminating or job.wanted_cut) or order.urgency <= candidate.urgency:  # else a user waits
+                self._aim(job, candidate, candidate.copy_to, order.urgency)
 
     def ask_for_user(self, job: Job, *, for_event: bool = False, to_leave: bool = False) -> None:
         """Orders a cut of running ranks that a user waits for. The scheduler hears of it only once it is stored."""
@@ -78,6 +101,7 @@ class Checkpoints:
             if candidate.cut == order.cut:
                 progress = self._progress_of(job, candidate)
                 progress.announced, progress.overdue, progress.asked_s = True, False, self._context.now_s
+                progress.place = new_place(self._context, order.urgency, order.priority)
                 return self._aim(job, candidate, order.copy_to or candidate.sources, order.urgency)
         self._context.tell(news.CutFailed(job=job.id, cut=order.cut))
 
@@ -99,9 +123,20 @@ class Checkpoints:
             self._context.tell(found)
 
     def _aim(self, job: Job, candidate: Candidate, copy_to: list[str], urgency: Urgency) -> None:
-        self._context.apply(job, events.CopyAimed(candidate.cut, copy_to, urgency))
+        if (copy_to, urgency) != (candidate.copy_to, candidate.urgency):
+            self._context.apply(job, events.CopyAimed(candidate.cut, copy_to, urgency))
+        self._context.touch(job.id)
         if copying := self._progress_of(job, candidate).copying:
-            self._replication.redirect(copying, copy_to, urgency)
+            self._replication.redirect(copying, copy_to, self._place_of(job, candidate))
+
+    def _place_of(self, job: Job, candidate: Candidate) -> Place:
+        """A copy that this leader's scheduler has not ordered has been due since its cut was taken."""
+        context, place = self._context, self._progress_of(job, candidate).place
+        if place and place.urgency == candidate.urgency:
+            return place
+        due_in_s = candidate.taken_at - context.unix_s if candidate.urgency <= Urgency.MOVE else None
+        worth_s = context.tables.specs[job.id].ranks * _work_s(job, candidate)
+        return new_place(context, candidate.urgency, Priority(due_in_s, worth_s, candidate.size_bytes))
 
     def stored(self, job: Job, report: CutStored) -> None:
         context = self._context
@@ -116,7 +151,10 @@ class Checkpoints:
         candidate = job.candidates[-1]
         if (request := self._answered(job, report.cut)) is None:
             return self.announce_found(job, candidate)
-        self._progress_of(job, candidate).announced = True
+        progress = self._progress_of(job, candidate)
+        progress.announced = True
+        if active and active.placed_cut and active.placed_cut[0] == report.cut:
+            progress.place = active.placed_cut[1]
         context.tell(
             news.CutStored(
                 job=job.id,
@@ -197,17 +235,12 @@ class Checkpoints:
         context = self._context
         for candidate in job.candidates:
             progress = self._progress_of(job, candidate)
-            if not (progress.announced or job.holds_slots or progress.overdue) and candidate.urgency > Urgency.RESTART:
-                self._aim(job, candidate, candidate.copy_to or candidate.sources, Urgency.RESTART)  # a restart waits
+            restart_waits = not (progress.announced or job.holds_slots or progress.overdue)
+            if restart_waits and candidate.urgency > Urgency.RESTART and self._is_best_hope(job, candidate):
+                self._aim(job, candidate, candidate.copy_to or candidate.sources, Urgency.RESTART)
             if progress.copying is None and candidate.copy_to:
-                progress.copying = self._replication.begin(
-                    candidate.root,
-                    candidate.sources,
-                    candidate.copy_to,
-                    lambda: context.touch(job.id),
-                    urgency=candidate.urgency,
-                    is_cut=True,
-                )
+                hold, place = Hold(job.id, job.epoch, candidate.cut), self._place_of(job, candidate)
+                progress.copying = self._replication.begin_cut(candidate, hold, place, lambda: context.touch(job.id))
             if (copying := progress.copying) is None:
                 continue
             if copying.lost or copying.trouble:
@@ -216,6 +249,10 @@ class Checkpoints:
                 self._count(job, candidate, copying)
             elif copying.lost:
                 context.apply(job, events.CutDestroyed(candidate.cut, copying.lost))
+            elif progress.announced and job.is_live and not candidate.whole and self._lacks_a_server(copying):
+                progress.announced = False  # its copy goes on, in case the ranks are lost and the server comes back
+                context.tell(news.CutFailed(job=job.id, cut=candidate.cut))
+                context.narrate(job, "not counted", f"a cut is to be taken again: {copying.trouble}")
             elif not job.holds_slots and self._incarnations.has_just_returned(candidate.sources):
                 progress.overdue = False
             elif not progress.overdue and self._is_overdue(job, candidate, copying):
@@ -230,6 +267,18 @@ class Checkpoints:
                 context.apply(job, events.CutStranded(candidate.cut))
                 return
 
+    def _is_best_hope(self, job: Job, candidate: Candidate) -> bool:
+        """An older cut is hurried only if the newer ones are in trouble."""
+        newer = (self._progress_of(job, each).copying for each in job.candidates if each.cut > candidate.cut)
+        return all(copying and copying.trouble for copying in newer)
+
+    def _lacks_a_server(self, copying: Copying) -> bool:
+        """Whether the cut is stuck since a part of it is on an absent server, at a site whose others answer."""
+        storages = (self._replication.storage[site] for site in copying.sources)
+        is_one_away = any(each.reachable and each.usage.servers_down for each in storages)
+        has_failed = any(error.code == "unreachable" for _, error in copying.failures.values())
+        return bool(copying.trouble) and has_failed and is_one_away and not self._replication.is_whole_in_reach(copying)
+
     def _is_overdue(self, job: Job, candidate: Candidate, copying: Copying) -> bool:
         """Whether the copy has been stuck for too long. While the job runs, each new request restarts that time."""
         now_s = self._context.now_s
@@ -242,6 +291,8 @@ class Checkpoints:
                 and not self._replication.is_stranded(copying)
             ):
                 stuck_s /= 2  # wait twice as long: calling the copy off would hide whether it is stranded
+        elif not job.is_terminating and stuck_s <= _work_s(job, candidate):
+            return False
         return stuck_s > self._context.timing.patience_s
 
     def _count(self, job: Job, candidate: Candidate, copying: Copying) -> None:

@@ -29,6 +29,7 @@ from towline.coordinator.state.storage.replication import Replication
 from towline.coordinator.state.storage.retention import Retention
 from towline.coordinator.state.storage.room import Room
 from towline.coordinator.state.storage.site_saves import save_work
+from towline.coordinator.state.storage.steering import Steering
 from towline.coordinator.state.storage.store_check import StoreCheck
 from towline.coordinator.state.storage.store_maintenance import StoreMaintenance
 from towline.coordinator.state.submissions import Submissions
@@ -44,6 +45,7 @@ from towline.protocol.identity import Identity
 from towline.protocol.orders import Report
 from towline.protocol.site import SaveWork, Saving, SiteHello, SiteLease, SiteNews, Welcome
 from towline.protocol.store import Collected, Keep, Usage
+from towline.protocol.transfers import Tallies
 from towline.scheduler import instructions as plans
 from towline.scheduler.core import Scheduler
 from towline.store.api import StoreError
@@ -88,6 +90,7 @@ class Coordinator:
         self._withheld = WithheldOrders(self._rollback, self._maintenance, self.deliveries)
         self._room = Room(context, replication, self._retention, self._lifecycle)
         incarnations = self._lifecycle.incarnations
+        self._steering = Steering(context, replication, incarnations)
         self._pilots = Pilots(context, incarnations.pilot_ended, incarnations.missing_pilots, incarnations.sick)
         self._recounts = Recounts(context, replication, self._retention)
         self._submissions = Submissions(context, replication, self._retention, self._recounts)
@@ -216,6 +219,9 @@ class Coordinator:
         self._rollback.check_store(result)
         self._replication.copied(ticket, result)
 
+    def steered(self, site: str, result: Tallies | StoreError) -> None:
+        self._steering.steered(site, result)
+
     def gathered(self, job: JobId, ticket: int, result: Gathered) -> None:
         self._lifecycle.dependencies.gathered(job, ticket, result)
 
@@ -312,6 +318,7 @@ class Coordinator:
         self._agents.tick()
         self._pilots.tick(self._agents.silent_for_s)
         self._replication.tick()
+        self._steering.tick()
         self._retention.tick()
         self._maintenance.tick(self._lifecycle.incarnations)
         self._submissions.tick()

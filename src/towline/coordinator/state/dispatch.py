@@ -7,6 +7,7 @@ from towline.coordinator.state.early_launches import EarlyLaunches
 from towline.coordinator.state.launches import launch_of
 from towline.coordinator.state.machine.actions import Order
 from towline.coordinator.state.records import IncarnationRecord, Job
+from towline.coordinator.state.storage.places import Place
 from towline.coordinator.state.storage.replication import Replication
 from towline.coordinator.state.tied_events import awaited_signal, due_events
 from towline.protocol.delivery import DeliveryTerms
@@ -18,13 +19,15 @@ class Dispatch:
         self._context, self._replication, self._early = context, replication, early
         self.delivery_terms: Callable[[Job], DeliveryTerms | None] = lambda job: None
 
-    def send(self, job: Job, incarnation: IncarnationRecord, orders: list[Order]) -> None:
+    def send(self, job: Job, incarnation: IncarnationRecord, orders: list[Order], place: Place) -> None:
         for order in orders:
-            message = self._message(job, incarnation, order)
+            message = self._message(job, incarnation, order, place)
             for site in [incarnation.nodes[0].endpoint.site] if isinstance(message, LeadOrder) else incarnation.sites:
                 self._context.order(site, message)
 
-    def _message(self, job: Job, incarnation: IncarnationRecord, order: Order) -> Launch | LeadOrder | Stop:
+    def _message(
+        self, job: Job, incarnation: IncarnationRecord, order: Order, place: Place
+    ) -> Launch | LeadOrder | Stop:
         match order:
             case Order.LAUNCH:
                 return self._launch(job, incarnation)
@@ -35,7 +38,7 @@ class Dispatch:
             case Order.UNPARK:
                 return Unpark(incarnation=incarnation.id, cut=incarnation.unpark_cut, events=due_events(job))
             case Order.CUT:
-                return self._cut(job, incarnation)
+                return self._cut(job, incarnation, place)
             case Order.STOP:
                 return Stop(incarnation=incarnation.id)
 
@@ -49,7 +52,16 @@ class Dispatch:
         launch.lost_position = job.lost_work.position if job.lost_work else None
         return launch
 
-    def _cut(self, job: Job, incarnation: IncarnationRecord) -> TakeCut:
+    def _has_lost_server(self, job: Job) -> bool:
+        """Whether the next cut would build on one whose only copy may be partly on a server that has left since."""
+        context, storages = self._context, self._replication.storage
+        return any(
+            storage.usage.servers_down and context.now_s - storage.server_left_s < context.unix_s - newest.taken_at
+            for newest in job.candidates[-1:]
+            for storage in filter(None, map(storages.get, newest.sources))
+        )
+
+    def _cut(self, job: Job, incarnation: IncarnationRecord, place: Place) -> TakeCut:
         copy_to, sites = incarnation.copy_to, incarnation.sites
         if job.wanted_cut and not copy_to:  # a user waits, so it is copied while it is written
             copy_to = self._replication.likely_targets(list(sites), incarnation.lacked_bytes or 0)
@@ -60,9 +72,10 @@ class Dispatch:
             cut=incarnation.asked_cut,
             copy_to=[*copy_to[:1], *early],
             stay_parked=incarnation.stay_parked,
-            whole=incarnation.whole,
+            whole=incarnation.whole or self._has_lost_server(job),
             next_nodes=self._early.next_nodes(job) if incarnation.stay_parked else [],
-            urgency=incarnation.urgency,
+            urgency=place.urgency,
+            priority=place.priority_at(self._context.now_s),
             head_start_s=incarnation.head_start_s,
             events=due_events(job),
             delivery=self.delivery_terms(job),

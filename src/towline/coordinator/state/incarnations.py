@@ -24,6 +24,7 @@ from towline.coordinator.state.nodes.blame import Blame
 from towline.coordinator.state.nodes.sick_nodes import SickNodes
 from towline.coordinator.state.nodes.slow_nodes import SlowNodes
 from towline.coordinator.state.records import IncarnationRecord, Job, Pilot
+from towline.coordinator.state.storage.places import Place
 from towline.coordinator.state.storage.replication import Replication
 from towline.protocol import stops
 from towline.protocol.base import Incarnation, JobId, PilotId
@@ -58,6 +59,14 @@ class Active:
     profile: Profile | None = None
     cut_problem: CutProblem | None = None  # why its last cut failed
     ask_again_s: float = 0.0  # for a cut that a user waits for
+    placed_cut: tuple[int, Place] | None = None  # the newest that this leader's planner has given a place
+
+    @property
+    def place_of_cut(self) -> Place:
+        """Of the newest that was asked for."""
+        if self.placed_cut and self.placed_cut[0] == self.incarnation.asked_cut:
+            return self.placed_cut[1]
+        return Place(self.incarnation.urgency)
 
 
 class Incarnations:
@@ -222,7 +231,7 @@ class Incarnations:
         active, context = self.active[job.id], self._context
         if context.now_s >= active.ordered_s + context.timing.order_repeat_s:
             active.ordered_s = context.now_s
-            self.dispatch.send(job, active.incarnation, orders)
+            self.dispatch.send(job, active.incarnation, orders, active.place_of_cut)
             if not job.is_live:  # it may have no fence to wait for
                 context.due[job.id] = None
 

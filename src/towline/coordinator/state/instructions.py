@@ -14,8 +14,8 @@ from towline.protocol.jobs import DatasetUse, InputFrom, JobSpec, JobStatus, Sto
 from towline.protocol.orders import Order
 from towline.protocol.queue_job import Received
 from towline.protocol.site import ReleasePilot, RequestPilot
-from towline.protocol.store import Halt
-from towline.protocol.transfers import Urgency
+from towline.protocol.store import Halt, Hold
+from towline.protocol.transfers import Priority, Tally, Urgency
 
 SiteOrder = RequestPilot | ReleasePilot | Order
 
@@ -40,7 +40,17 @@ class MakeDurable:
     urgency: Urgency = Urgency.PERIODIC
     afresh: bool = False  # every chunk is to be hashed again
     most_bytes: int | None = None  # that the site could find room for
-    is_cut: bool = False
+    hold: Hold | None = None  # under which it was written, if it is a cut that has yet to count
+    priority: Priority = Priority()
+    stalls: int = 0  # so many tries have come to a standstill, and each next one goes through another server
+
+
+@dataclass(slots=True)
+class Steer:
+    """Answered by `Coordinator.steered`."""
+
+    site: str
+    orders: list[Tally]
 
 
 @dataclass(slots=True)
@@ -181,7 +191,7 @@ class Log:
 
 Instruction = (
     SendOrders | MakeDurable | CallOff | ProbeStorage | Collect | AnnounceHalt | GatherInputs | AnswerSubmission
-    | ReadAhead | DeliverFiles | SlimOutput | RecountDataset | Resign | Log
+    | ReadAhead | DeliverFiles | SlimOutput | RecountDataset | Steer | Resign | Log
 )  # fmt: skip
 
 

@@ -273,6 +273,8 @@ class Lifecycle:
                 context.order(job.incarnation.nodes[0].endpoint.site, orders.StartStep(incarnation=job.incarnation.id))
             case plans.CopyCut():
                 self.checkpoints.copy(job, plan)
+            case plans.Reorder():
+                self.checkpoints.reorder(job, plan)
             case plans.CancelCopy() if not (job.is_terminating or job.wanted_cut):
                 self.checkpoints.cancel_copy(job, plan.cut)
             case plans.UnparkJob() if job.held_by is None:

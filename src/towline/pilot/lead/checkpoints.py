@@ -14,7 +14,7 @@ from towline.pilot.lead.cutter import Capture, Cutter
 from towline.pilot.lead.user_events import UserEvents
 from towline.protocol.base import Incarnation
 from towline.protocol.orders import BetweenSteps, CutFailed, CutStored, Report, StartStep, TakeCut, Unpark
-from towline.protocol.transfers import Urgency
+from towline.protocol.transfers import Priority, Urgency
 
 TRIALS_AFTER_S = (10.0, 45.0, 90.0, 240.0)
 TRIAL_AGAIN_S = 60.0
@@ -84,11 +84,11 @@ class Checkpoints:
         """Whether a cut that leaves the ranks parked is due, under way or stored."""
         return self._awaits_unpark or bool((order := self._waiting()) and order.stay_parked)
 
-    def cut_unasked(self, site: str | None = None) -> None:
+    def cut_unasked(self, site: str | None = None, priority: Priority = Priority()) -> None:
         """It drops no delivered file, since only the coordinator knows which may go."""
         self._unasked = max(self._ordered.cut if self._ordered else 0, self._unparked) + 1
         order = TakeCut(incarnation=self._incarnation, cut=self._unasked, stay_parked=True, urgency=Urgency.RESCUE)
-        order.copy_to = [site] if site else []
+        order.copy_to, order.priority = [site] if site else [], priority
         if terms := self._cutter.deliveries.terms:
             order.delivery = replace(terms, delivered=None)
         self.order(order)

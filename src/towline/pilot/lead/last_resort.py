@@ -9,11 +9,13 @@ The cut goes to the nearest site that answers. If that store fails it, it is tak
 import asyncio
 from collections.abc import Callable, Sequence
 
+from towline.host.clock import now_s
 from towline.pilot.lead.checkpoints import Checkpoints
 from towline.pilot.lead.gang import Gang
 from towline.protocol.gang import NodeState
 from towline.protocol.intervals import doubled
 from towline.protocol.orders import CutFailed, CutStored, Exited, Report
+from towline.protocol.transfers import Priority
 from towline.store.client import StoreClient
 
 
@@ -23,13 +25,14 @@ class LastResort:
         self._not_left: CutStored | Exited | None = None
         self._tries_failed_by_stores = 0
         self._is_under_notice = False
+        self._stored_s = now_s()
 
     def report(self, report: Report) -> None:
         """All of the lead's reports pass through here."""
         if isinstance(report, CutStored) and report.unasked:
             report.is_under_notice = self._is_under_notice
         if isinstance(report, CutStored | Exited):
-            self._not_left = report
+            self._not_left, self._stored_s = report, now_s()
         elif isinstance(report, CutFailed) and report.unasked and report.cause.by_store:
             self._tries_failed_by_stores += 1
         self._report(report)
@@ -56,5 +59,10 @@ class LastResort:
                 site = (await self._store.answering_first([*sites[turn:], *sites[: turn + 1]]))[0]
                 if not checkpoints.is_saving:
                     self._is_under_notice = any(state.is_under_notice for state in states)
-                    checkpoints.cut_unasked(None if site == sites[0] else site)
+                    checkpoints.cut_unasked(None if site == sites[0] else site, self._priority(nodes))
                     tries += 1
+
+    def _priority(self, nodes: Gang) -> Priority:
+        """The other nodes are taken to be like this one."""
+        worth_s = nodes.launch.spec.ranks * (now_s() - self._stored_s)
+        return Priority(None, worth_s, nodes.own.resident_bytes() * len(nodes.nodes))

@@ -20,7 +20,7 @@ _LINGER_S = 0.25  # between two requests of one node
 _LEAST_REPORT_S, _REPORTS_A_SECOND = 0.1, 400
 _PAUSED_WATCH_S = 5.0
 _LEAST_STALL_S, _STALL_FACTOR = 1.0, 3
-_ROUND_REPORTS = 3  # a round lasts for so many reports of each writing node, after one that is left out
+_WARMING_REPORTS, _ROUND_REPORTS = 1, 3  # of each writing node: those that a round leaves out, and those that it counts
 _MOST_NODES = 1 << 16
 _SMOOTHING = 0.3
 
@@ -45,7 +45,7 @@ class _Writers:
 class FileSystemTurns:
     def __init__(self, background: Tasks) -> None:
         self._background = background
-        self.bytes_s = 0.0  # when nodes last had to wait
+        self.bytes_s = 0.0  # when several transfers last shared it
         self._writers: dict[Transfer, _Writers] = {}
         self._width = Width(1, _MOST_NODES)
         self._first_nodes = self._served_nodes = 0
@@ -109,8 +109,10 @@ class FileSystemTurns:
             writers.counted = counted
             if not writers.nodes:
                 del self._writers[transfer]
-        if all(writers.is_served for writers in self._writers.values()):
+        if sum(not transfer.is_small for transfer in self._writers) < 2:
             self._begin_round()
+        if not self._writers:  # others use the file system too, so the next burst may find it much slower
+            self._width = Width(1, _MOST_NODES)
 
     def _begin_round(self) -> None:
         self._round_began_s, self._round_bytes, self._round_reports = now_s(), 0, 0
@@ -123,7 +125,7 @@ class FileSystemTurns:
         node.moved_s = now
         self._round_bytes += size_bytes
         self._round_reports += 1
-        reports = 1 if self._is_warming_up else _ROUND_REPORTS
+        reports = _WARMING_REPORTS if self._is_warming_up else _ROUND_REPORTS
         took_s = now - self._round_began_s
         if self._round_reports < reports * self._served_nodes or took_s < reports * self._report_s():
             return
@@ -131,6 +133,7 @@ class FileSystemTurns:
             self._begin_round()
             self._is_warming_up = False
         elif self._round_bytes >= 2 * _ROUND_REPORTS * MAX_CHUNK_BYTES:
+            self._width.limit(sum(len(writers.nodes) for writers in self._writers.values()))
             self._width.note(bytes_s := self._round_bytes / took_s, self._first_nodes)
             self.bytes_s = (self.bytes_s + bytes_s) / 2 if self.bytes_s else bytes_s
             self._begin_round()

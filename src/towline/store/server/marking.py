@@ -1,6 +1,11 @@
 """Brings what a server knows to be needed into line with the coordinator's list of roots.
 
 One server of a site goes first, and reads the manifests that are new. The others ask it what those name.
+
+A manifest that is out of reach may name any chunk, so as a rule nothing is deleted while one is. A root that is listed
+as `unconfirmed` stops less. What was written for it is older than its first listing, so it is enough to spare all that
+was here when it was first missed (`collection.py`). A copy may bring newer chunks, but the root counts only by a
+confirmation that begins after this collection, and that finds or fetches each of its chunks again.
 """
 
 import asyncio
@@ -52,7 +57,9 @@ class Marker:
                 del gaps[root]
             if unindexed := list(self._store.packs.unindexed):
                 await self._store.packs.take_in(await asyncio.to_thread(collector.needed_among, unindexed))
-            obstacle = next((str(error) for error in gaps.values() if is_blinding(error)), None)
+            spared = () if self._store.packs.unindexed else set(request.unconfirmed)  # such packs have no rows to spare
+            blinding = (error for root, error in gaps.items() if not (root in spared and error.code == "unreachable"))
+            obstacle = next((str(error) for error in blinding if is_blinding(error)), None)
             collection.missed_roots, collection.is_marked = set(gaps), not obstacle
         if obstacle:
             log.warning("nothing is deleted while a manifest cannot be read: %s", obstacle)
@@ -118,8 +125,9 @@ class Marker:
         if unread := [manifest for manifest in manifests if manifest not in found]:
             get = await self._roots.read_here(unread, elsewhere)
             await for_each(unread, read, len(unread))
-        # A server that read a manifest before it was destroyed still knows what it named.
-        if lost := [each for each, answer in found.items() if isinstance(answer, StoreError) and answer.code == "lost"]:
+        # A server that read a manifest before it was destroyed or went out of reach still knows what it named.
+        errors = {manifest: answer.code for manifest, answer in found.items() if isinstance(answer, StoreError)}
+        if lost := [manifest for manifest, code in errors.items() if code in ("lost", "unreachable")]:
             await together(ask(server, lost) for site in elsewhere for server in self._fleet.responsive(site))
         return found
 

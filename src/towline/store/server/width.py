@@ -10,7 +10,7 @@ import math
 _MORE, _FEWER = 2.0, 2 / 3
 _WORTH_MORE = 1.2  # the rate must rise by this factor for more to be served
 _WORTH_FEWER = 0.93
-_TRIALS = (_MORE, 1.0, 1.0, _FEWER, 1.0, 1.0, 1.0)
+_TRIALS = (_MORE, 1.0, _FEWER, 1.0, 1.0, 1.0)
 
 
 class Width:
@@ -24,6 +24,10 @@ class Width:
     def places(self, at_least: float = 0.0) -> int:
         """`at_least`: so many are served anyway, for another reason."""
         return min(math.ceil(max(max(self._found, at_least) * self._factor, at_least, self._least) - 0.5), self._most)
+
+    def limit(self, wanted: int) -> None:
+        """Says that only so many have work, so that the next trial of fewer shows something."""
+        self._found = max(min(self._found, wanted), self._least)
 
     def note(self, bytes_s: float, at_least: float = 0.0) -> None:
         """Takes the rate that `places` have reached while others waited. It may then give another number."""

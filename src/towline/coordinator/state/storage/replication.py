@@ -9,17 +9,19 @@ from dataclasses import dataclass, field
 
 from towline.coordinator.state.context import Context, Stopwatch
 from towline.coordinator.state.instructions import CallOff, MakeDurable
-from towline.coordinator.state.records import Copies
+from towline.coordinator.state.records import Candidate, Copies
+from towline.coordinator.state.storage.places import Place
 from towline.coordinator.state.storage.repair_room import RepairRoom
 from towline.protocol.base import Digest, JobId
 from towline.protocol.intervals import doubled
 from towline.protocol.jobs import Stored
 from towline.protocol.stops import StorageTrouble
-from towline.protocol.store import Usage
+from towline.protocol.store import Hold, Usage
 from towline.protocol.transfers import Urgency
 from towline.store.api import StoreError
 
 MORE_ROOM = 1.1  # a withdrawn copy returns early if there is this much more room than it had
+_SLOW_READ_BYTES_S = 10e6  # a site that only reads a cut back reports no progress, and is given time for this rate
 _SHARE_FOR_NEW_JOBS = 0.05  # of a site's storage, which repairs leave free during an outage
 
 
@@ -35,6 +37,7 @@ class Storage:
     replaced_at_s: float | None = None  # a disk has come back empty or older, and no audit has seen all of it since
     lost_copies: bool = False  # since repair last had nothing to do
     doubtful: set[Digest] = field(default_factory=set)  # roots with a part that is out of reach here
+    unread: set[Digest] = field(default_factory=set)  # roots with a manifest that the last collection could not read
     arrived: set[Digest] = field(default_factory=set)  # found whole here since the last collection began
     measured_since_s: float = float("-inf")  # `usage` shows the effect of a collection that began then
     server_left_s: float = float("-inf")  # when a probe last missed a server that the probe before had found
@@ -71,8 +74,7 @@ class Copying:
     sources: list[str]
     targets: list[str]  # best first
     on_change: Callable[[], None]
-    urgent: bool
-    urgency: Urgency
+    place: Place
     stuck: Stopwatch  # runs from a failure until data arrives again
     done: list[str] = field(default_factory=list)
     flying: dict[str, int] = field(default_factory=dict)  # tickets, by site
@@ -84,8 +86,14 @@ class Copying:
     withdrawals: int = 0
     too_large_for: set[str] = field(default_factory=set)  # the sites that have not begun it, for want of room
     size_bytes: int | None = None  # known once a site has it whole
+    urgent: bool = False  # a user is waiting
     afresh: bool = False  # for an output, which no later checkpoint will check again
-    is_cut: bool = False  # one that has yet to count
+    hold: Hold | None = None  # under which it was written, if it is a cut that has yet to count
+    cut_bytes: int = 0
+    idle: dict[str, Stopwatch] = field(default_factory=dict)  # by site: since its try has last shown a sign of life
+    stalls: int = 0  # the tries that were given up for showing none
+    outdated: set[int] = field(default_factory=set)  # the tickets of tries whose success no longer proves anything
+    is_queued: bool = False  # it waits for its turn at a site
     is_repair: bool = False
     queued_at: set[str] = field(default_factory=set)  # where other repairs have been lent the room that it needs
     durable: bool = False
@@ -94,6 +102,10 @@ class Copying:
     search_gap_s: float = 0.0  # from one such search to the next. It grows, since each may hash all that is left
     inexplicable_since_s: float | None = None  # stuck and whole nowhere, although the stores are well
     trouble: StorageTrouble | None = None
+
+    @property
+    def is_cut(self) -> bool:
+        return self.hold is not None
 
     def stuck_for_s(self) -> float:
         return self.stuck.elapsed_s if self.trouble is not None and not self.durable else 0.0
@@ -185,27 +197,38 @@ class Replication:
         urgent: bool = False,
         urgency: Urgency = Urgency.RESTART,
         afresh: bool = False,
-        is_cut: bool = False,
         is_repair: bool = False,
     ) -> Copying:
         """`on_change` is called when it becomes durable, lost or stuck. It must only take note."""
-        sources = [site for site in sources if site in self.storage]
-        copying = Copying(
-            root, sources, self._targets(prefer, sources), on_change, urgent, urgency, Stopwatch(self._context)
-        )
-        self.active[copying], copying.afresh, copying.is_cut, copying.is_repair = None, afresh, is_cut, is_repair
+        copying = self._add(root, sources, prefer, on_change, Place(urgency))
+        copying.urgent, copying.afresh, copying.is_repair = urgent, afresh, is_repair
         self._step(copying)
         return copying
 
-    def redirect(self, copying: Copying, prefer: Sequence[str], urgency: Urgency) -> None:
-        """Changes where a copy goes and how urgent it is. Whatever has arrived at a site is not sent there again."""
-        targets = self._targets(prefer, copying.sources)
-        if (targets, urgency) == (copying.targets, copying.urgency):
+    def begin_cut(self, cut: Candidate, hold: Hold, place: Place, on_change: Callable[[], None]) -> Copying:
+        copying = self._add(cut.root, cut.sources, cut.copy_to, on_change, place)
+        copying.hold, copying.cut_bytes = hold, cut.size_bytes
+        self._step(copying)
+        return copying
+
+    def _add(
+        self, root: Digest, sources: Sequence[str], prefer: Sequence[str], on_change: Callable[[], None], place: Place
+    ) -> Copying:
+        sources = [site for site in sources if site in self.storage]
+        copying = Copying(root, sources, self._targets(prefer, sources), on_change, place, Stopwatch(self._context))
+        self.active[copying] = None
+        return copying
+
+    def redirect(self, copying: Copying, prefer: Sequence[str], place: Place) -> None:
+        """Changes where a copy goes, and its place. Whatever has arrived at a site is not sent there again."""
+        targets, is_as_urgent = self._targets(prefer, copying.sources), place.urgency == copying.place.urgency
+        copying.place = place
+        if targets == copying.targets and is_as_urgent:
             return
         wanted = [site for site in targets if site not in copying.done][: max(0, self._needed - len(copying.done))]
-        for site in [site for site in copying.flying if site not in wanted or urgency != copying.urgency]:
+        for site in [site for site in copying.flying if site not in wanted or not is_as_urgent]:
             self._call_off(copying, site)
-        copying.targets, copying.urgency = targets, urgency
+        copying.targets = targets
         self._step(copying)
 
     def likely_targets(self, sources: Sequence[str], least_bytes: int = 0) -> list[str]:
@@ -369,6 +392,12 @@ class Replication:
                 self._step(copying)
                 copying.on_change()
 
+    def confirm_again(self, site: str, roots: Collection[Digest]) -> None:
+        """Only a try that begins after this call shows that the site has one of these roots."""
+        for copying in [each for each in self.active if each.root in roots and site in each.flying]:
+            copying.outdated.add(copying.flying[site])
+        self.distrust(site, roots)
+
     def copied(self, ticket: int, result: int | StoreError) -> None:
         """`result`: the bytes that the root reaches, if it is whole at the site."""
         if ticket not in self._tickets:
@@ -377,7 +406,9 @@ class Replication:
         del copying.flying[site]
         was_share = (room := self.storage[site].repair_room).is_share(copying)
         room.settle(copying, 0 if isinstance(result, StoreError) else result)
-        if not isinstance(result, StoreError):
+        if not isinstance(result, StoreError) and ticket in copying.outdated:
+            copying.failures.pop(site, None)
+        elif not isinstance(result, StoreError):
             copying.size_bytes = result
             copying.done.append(site)
             self.storage[site].arrived.add(copying.root)
@@ -393,6 +424,7 @@ class Replication:
             copying.failures[site] = (self._context.now_s, result)
             if result.code == "too_large":
                 self._await_room(copying, site)
+        copying.outdated.discard(ticket)
         self._step(copying)
         copying.on_change()
 
@@ -400,9 +432,33 @@ class Replication:
         """Data that has arrived ends a copy's wait. A try that has brought some is as good as a first one."""
         for copying in [each for each in self.active if each.root in ages_s]:
             copying.stuck.progressed(age_s := ages_s[copying.root])
+            if site in copying.idle:
+                copying.idle[site].progressed(age_s)
             if site in copying.flying and self._context.now_s - age_s > copying.tried_s[site]:
                 copying.failures.pop(site, None)
             self._step(copying)
+
+    def note_progress(self, copying: Copying, site: str, has_advanced: bool, is_queued: bool, has_more: bool) -> None:
+        """Takes a site's report on a try. One that neither advances nor waits for its turn fails in the end.
+
+        `has_more`: the site is asking for bytes. Otherwise it may be hashing, which takes longer for a larger root.
+        """
+        if site not in copying.flying or copying not in self.active:
+            return
+        context, idle = self._context, copying.idle[site]
+        if site not in copying.sources:
+            copying.is_queued = is_queued
+        awaits_others = site in copying.sources and not has_more and len(copying.flying) > 1  # it reads as they fetch
+        idle_s = idle.unbroken(holds=not (has_advanced or is_queued or awaits_others))
+        limit_s = context.timing.patience_s
+        if not has_more:
+            limit_s = (limit_s + copying.cut_bytes / _SLOW_READ_BYTES_S) * 2**copying.stalls
+        if idle_s > limit_s and (has_more or copying.is_cut):
+            self._call_off(copying, site)
+            copying.stalls += 1
+            copying.failures[site] = context.now_s, StoreError(f"the copy to {site} has come to a standstill")
+            self._step(copying)
+            copying.on_change()
 
     def tick(self) -> None:
         for copying in list(self.active):
@@ -430,14 +486,23 @@ class Replication:
         idle = [site for site in idle if site not in queued and not self._is_being_replaced(copying, site)]
         # Sites that have not failed come first, and then the site that failed longest ago.
         for site in sorted(idle, key=lambda site: copying.failures[site][0] if site in copying.failures else -1e18):
-            if len(copying.done) + len(copying.flying) + len(copying.queued_at) >= self._needed:
-                break
+            taken = len(copying.done) + len(copying.flying) + len(copying.queued_at)
+            if taken + (site not in copying.sources and self._awaits_source(copying)) >= self._needed:
+                continue
             resting = (
                 site in copying.failures and context.now_s < copying.failures[site][0] + context.timing.copy_retry_s
             )
             if self.storage[site].reachable and not resting and site not in copying.withdrawn:
                 self._try(copying, site)
         self._judge(copying)
+
+    def _awaits_source(self, copying: Copying) -> bool:
+        """Whether a place is kept for the cut's source. No other site can have the cut before that is back in reach."""
+        if not copying.is_cut or copying.done or len(copying.sources) != 1 or copying.sources[0] in copying.flying:
+            return False
+        source = copying.sources[0]
+        has_refused = source in copying.failures and copying.failures[source][1].code != "unreachable"
+        return source in copying.targets[: self._needed] and not has_refused and self._needed > 1
 
     def _is_being_replaced(self, copying: Copying, site: str) -> bool:
         """Such a site's word would end the repair, and the next survey would begin it again."""
@@ -449,21 +514,26 @@ class Replication:
         ticket = copying.flying[site] = context.new_ticket()
         self._tickets[ticket], copying.tried_s[site] = (copying, site), context.now_s
         sources = list(dict.fromkeys(copying.sources + copying.done))
-        how = copying.urgent, copying.urgency, copying.afresh, self._most_bytes(copying, site), copying.is_cut
+        order = MakeDurable(ticket, copying.root, site, sources, copying.urgent, copying.place.urgency, copying.afresh)
+        order.most_bytes, order.hold, order.stalls = self._most_bytes(copying, site), copying.hold, copying.stalls
+        order.priority = copying.place.priority_at(context.now_s)
         copying.queued_at.discard(site)
-        context.instruct(MakeDurable(ticket, copying.root, site, sources, *how))
+        copying.idle[site], copying.is_queued = Stopwatch(context), copying.is_queued and site in copying.sources
+        context.instruct(order)
 
     def _judge(self, copying: Copying) -> None:
         """A copy is stuck while too few sites have it or are on a try that has not followed a failure.
 
         A retry that has met no error for a lease, in which a hung server is noticed, may be hashing or waiting for its
-        turn. It is not given up while it lasts, but if it fails with nothing arrived, all its time has counted.
+        turn. It is not given up while it lasts, but if it fails with nothing arrived, all its time has counted,
+        apart from that in a line. `note_progress` ends a try that would never end by itself.
         """
         context, was_stuck = self._context, copying.trouble is not None
         hopeful = [site for site in (*copying.flying, *copying.queued_at) if site not in copying.failures]
         is_well = len(copying.done) + len(hopeful) >= self._needed
-        copying.stuck.unbroken(holds=not is_well)
+        copying.stuck.look(holds=not (is_well or (copying.is_queued and copying.flying)))
         if is_well:
+            copying.stuck.reset()
             copying.inexplicable_since_s = None
         lasting_s = context.now_s - context.timing.lease_s
         hopeful += [site for site in copying.flying if site not in hopeful and copying.tried_s[site] < lasting_s]

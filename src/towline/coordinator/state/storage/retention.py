@@ -191,12 +191,16 @@ class Retention:
                 packed += group.packed.values()
             elif len(sites) < copies:
                 roots += [Stored(root=root, sites=sites) for root in group.roots() if root not in kept]
+        unread = replication.storage[site].unread
+        unconfirmed = [root for root in written_at if root and root in unread and root not in tables.copies]
+        replication.confirm_again(site, unconfirmed)
         return Keep(
             roots=roots,
             holds=holds,
             lasting=[root for root in lasting if root not in changing and root not in archived],
             archived=packed,
             stranded=[root for root, sites in written_at.items() if root and self._is_stranded(root, sites, site)],
+            unconfirmed=unconfirmed,
         )
 
     def _is_stranded(self, root: Digest, sources: list[str], site: str) -> bool:

@@ -217,6 +217,7 @@ class StoreMaintenance:
             del storage.notices["disk"]
         is_current = result.partial and began_s >= storage.server_left_s
         storage.whole_in_reach = set(result.whole if is_current else ())
+        storage.unread = set(result.missed)
         self._take_verdicts(site, result)
         self._note_doubts(site, result)
         self._explain_kept_garbage(storage, result)

@@ -1,0 +1,280 @@
+"""The order of a site's transfers, and how many are served at once. Time is simulated, and so is the hardware."""
+
+import asyncio
+import math
+import random
+import selectors
+from types import SimpleNamespace
+
+import pytest
+
+from towline.host import clock
+from towline.host.tasks import Tasks
+from towline.protocol.store import CompareTallies, Hold
+from towline.protocol.transfers import Priority, Tally, Urgency
+from towline.store.api import StoreError
+from towline.store.server.file_system_turns import FileSystemTurns
+from towline.store.server.line import Line
+from towline.store.server.ordering import Standing, in_order
+from towline.store.server.window import Window
+from towline.store.turns import Turn
+
+MB = 1 << 20
+CHUNK = 4 * MB
+
+
+def rescue(name, due_s, worth_s, size=100, done=0):
+    return Standing(name, Urgency.RESCUE, due_s=due_s, worth_s=worth_s, size_bytes=size, done_bytes=done)
+
+
+def names(transfers, bytes_s=0.0):
+    return "".join(each.name for each in in_order(transfers, 0.0, bytes_s))
+
+
+def test_urgency_comes_first_and_then_the_deadline_and_then_the_worth_of_a_byte():
+    periodic = Standing("p", Urgency.PERIODIC, due_s=1, worth_s=1e9, size_bytes=1)
+    rescues = [rescue("d", math.inf, 99), rescue("c", 20, 5), rescue("b", 20, 4, size=50), rescue("a", 10, 1)]
+    assert names([periodic, *rescues]) == names([*rescues, periodic], 100) == "abcdp"
+
+
+def test_when_not_all_can_be_saved_those_with_most_to_lose_go_first():
+    young, old = [rescue(name, 18, 10) for name in "xyz"], [rescue(name, 19, 70) for name in "abc"]
+    assert names(young + old, 100) == "xyzabc"
+    assert names(young + old, 19) == "abcxyz"
+    assert names([*young, *old, rescue("h", 1, 1000)], 19) == "abchxyz"  # nothing can save the dearest
+
+
+def test_one_that_is_nearly_done_is_not_overtaken():
+    assert names([rescue("a", 5, 1000), rescue("b", 99, 1, done=96), rescue("c", 99, 1, done=50)], 30) == "bac"
+
+
+def test_an_upload_goes_ahead_of_larger_copies_and_behind_smaller_ones():
+    def restart(name, size, **more):
+        return Standing(name, Urgency.RESTART, size_bytes=size, **more)
+
+    images = [restart("a", 1000, due_s=1, worth_s=9), restart("b", 1000, due_s=2, worth_s=9)]
+    assert names([*images, restart("u", 100), restart("v", 10**6), restart("w", 0)]) == "uabvw"
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_the_order_does_not_depend_on_which_transfer_a_server_saw_first(seed):
+    draw = random.Random(seed)
+    transfers = [
+        Standing(f"{at},", draw.choice(list(Urgency)[:2]), 0, *map(draw.choice, ([9, 20, math.inf], [0, 5], [0, 50])))
+        for at in range(30)
+    ]
+    assert names(transfers, 10) == names(draw.sample(transfers, 30), 10)
+    assert sorted(names(transfers, 10).split(",")[:-1]) == sorted(map(str, range(30)))
+
+
+@pytest.fixture
+def simulate(monkeypatch):
+    """Runs a coroutine on a loop whose clock jumps to the next timer."""
+    now = SimpleNamespace(s=0.0)
+
+    class Jumping(selectors.SelectSelector):
+        def select(self, timeout):
+            assert timeout is not None and now.s < 1000, "it never ends"
+            now.s += timeout
+            return []
+
+    monkeypatch.setattr(clock, "time", SimpleNamespace(clock_gettime=lambda _: now.s, CLOCK_BOOTTIME=None))
+
+    def new_loop():
+        loop = asyncio.SelectorEventLoop(Jumping())
+        loop.time = lambda: now.s
+        return loop
+
+    with asyncio.Runner(loop_factory=new_loop) as runner:
+        yield runner.run
+
+
+class Card:
+    """Carries slices of all its messages in turn."""
+
+    def __init__(self, mb_s):
+        self.mb_s, self._lock = mb_s, asyncio.Lock()
+
+    async def carry(self, size_bytes):
+        async with self._lock:
+            await asyncio.sleep(size_bytes / MB / self.mb_s)
+
+
+async def send(size_bytes, *cards):
+    async def through(card):
+        for _ in range(8):
+            await card.carry(size_bytes / 8)
+
+    await asyncio.gather(*map(through, cards))
+
+
+class Server:
+    def __init__(self, site, index, mb_s):
+        self.index, self.card, self.is_dead, self._site = index, Card(mb_s), False, site
+        self.window, self.turns = Window(32, 0.15), FileSystemTurns(site.background)
+        self.line = Line(site.fleet(str(index)), lambda: self.window.bytes_s + self.turns.bytes_s)
+
+    def is_suspect(self):
+        return self.is_dead
+
+    async def answer(self, sender, request):
+        await asyncio.sleep(0.001)
+        self._site.requests += 1
+        if isinstance(request, CompareTallies):
+            answer = self.line.compare(sender, request.own)
+        else:
+            transfer = self.line.write(request.hold, request.urgency, request.priority)
+            answer = await self.turns.watch(transfer, request.node, request.is_paused, request.wrote_bytes)
+        if self.is_dead:
+            raise StoreError("it is out of reach")
+        return answer
+
+
+class Site:
+    def __init__(self, servers, mb_s):
+        self.background, self.requests, self.ended_s = Tasks(self._failed), 0, {}
+        self.servers = [Server(self, index, mb_s) for index in range(servers)]
+
+    def _failed(self, error):
+        asyncio.get_running_loop().stop()
+
+    def fleet(self, name):
+        def coordinating_server(_):
+            server = min(self.servers, key=Server.is_suspect)
+            return SimpleNamespace(
+                index=server.index,
+                is_suspect=server.is_suspect,
+                call=lambda request, _: server.answer(name, request),
+                promptly=lambda call, _: call,
+            )
+
+        network = SimpleNamespace(identity=SimpleNamespace(site="a", name=name))
+        return SimpleNamespace(network=network, background=self.background, coordinating_server=coordinating_server)
+
+    async def put(self, name, mb, node_mb_s, *, worth_s=1.0, due_in_s=None, urgency=Urgency.RESCUE, streams=3):
+        """One node, whose streams take the chunks as they are free and go round the servers."""
+        priority, card, began_s = Priority(due_in_s, worth_s, mb * MB), Card(node_mb_s), clock.now_s()
+        chunks, draw = iter(range(mb * MB // CHUNK)), random.Random(name)
+
+        async def stream():
+            for _ in chunks:
+                server = draw.choice([each for each in self.servers if not each.is_dead])
+                transfer = server.line.write(Hold(name), urgency, priority.after(clock.now_s() - began_s))
+                place = await server.window.enter(transfer)
+                await send(CHUNK, card, server.card)
+                place.leave(CHUNK)
+
+        await asyncio.gather(*(stream() for _ in range(streams)))
+        self.ended_s[name] = clock.now_s()
+
+    async def write_packs(self, name, mb, node_mb_s, file_system, *, worth_s=1.0, nodes=1):
+        async def node():
+            turn = Turn(self.fleet("node"), Hold(name), Urgency.RESCUE, Priority(None, worth_s, nodes * mb * MB))
+            card = Card(node_mb_s)
+            for _ in range(mb * MB // CHUNK):
+                turn.begin()
+                await turn.wait()
+                await send(CHUNK, card, file_system)
+                turn.count(CHUNK)
+            turn.end()
+
+        await asyncio.gather(*(node() for _ in range(nodes)))
+        self.ended_s[name] = clock.now_s()
+
+    async def run(self, *work):
+        await asyncio.gather(*work)
+        await self.background.close()
+        return self.ended_s
+
+
+async def later(delay_s, work):
+    await asyncio.sleep(delay_s)
+    await work
+
+
+def test_dearer_cuts_overtake_those_that_got_their_notice_first(simulate):
+    site = Site(1, 14)
+    young = [site.put(name, 68, 1000, worth_s=10, due_in_s=18) for name in "xyz"]
+    old = [later(1, site.put(name, 68, 1000, worth_s=70, due_in_s=18)) for name in "abc"]
+    ended_s = simulate(site.run(*young, *old))
+    assert max(ended_s[name] for name in "abc") < 19
+
+
+@pytest.mark.parametrize(("servers", "node_mb_s"), [(1, 10), (1, 1000), (4, 20), (6, 100)])
+def test_servers_stay_busy_however_slow_each_writer_is_and_the_first_still_ends_early(simulate, servers, node_mb_s):
+    site, jobs = Site(servers, 100), 40 + 5 * servers
+    ended_s = simulate(site.run(*(site.put(f"{at:03}", 200, node_mb_s, worth_s=1000 - at) for at in range(jobs))))
+    least_s = jobs * 200 / (servers * 100)
+    assert max(ended_s.values()) < 1.1 * least_s + 200 / node_mb_s  # the last may begin when all others have ended
+    assert sum(ended_s.values()) / jobs < 0.8 * least_s  # with equal shares, all would end last
+    assert site.requests < 5 * servers * max(ended_s.values())
+
+
+def test_a_hung_writer_loses_its_places(simulate):
+    site = Site(1, 100)
+
+    async def hang():
+        transfer = site.servers[0].line.write(Hold("hung"), Urgency.RESCUE, Priority(1.0, 1e9, 1000 * MB))
+        for _ in range(100):
+            site.background.start(site.servers[0].window.enter(transfer))
+
+    assert simulate(site.run(hang(), later(0.1, site.put("a", 1000, 1000))))["a"] < 10 + 10
+
+
+def test_small_transfers_pass_a_large_one_and_leave_it_its_share(simulate):
+    site, waits_s = Site(1, 10), []
+
+    async def small(user):
+        while "image" not in site.ended_s:
+            began_s = clock.now_s()
+            await site.put(f"{user}-{began_s}", 4, 1000, worth_s=0, urgency=Urgency.RESTART)
+            waits_s.append(clock.now_s() - began_s)
+
+    assert (
+        simulate(site.run(site.put("image", 400, 1000), *(later(1, small(at)) for at in range(4))))["image"] < 2.3 * 40
+    )
+    assert waits_s[0] < 2 and max(waits_s) < 10
+
+
+def test_the_order_outlasts_the_server_that_sums_and_a_new_order_reaches_every_server(simulate):
+    site = Site(4, 10)
+
+    async def meddle():
+        await asyncio.sleep(2)
+        site.servers[0].is_dead = True
+        await asyncio.sleep(1)
+        order = Tally(Hold("7").label, False, Urgency.RESCUE, Priority(None, 1e6, 200 * MB), (1, 1))
+        site.servers[1].line.steer([order])
+        await asyncio.sleep(3)
+        [tally] = site.servers[1].line.steer([order]).transfers
+        assert 40 * MB < tally.done_bytes < 120 * MB and tally.under_way
+
+    puts = (site.put(str(at), 200, 1000, worth_s=100 - at, streams=16) for at in range(8))
+    ended_s = simulate(site.run(meddle(), *puts))
+    assert sorted(ended_s, key=ended_s.get)[:3] == ["7", "0", "1"]
+
+
+@pytest.mark.parametrize(("mb_s", "node_mb_s", "nodes"), [(9, 1000, 1), (1000, 50, 1), (1000, 100, 8)])
+def test_as_many_nodes_write_to_a_file_system_as_raise_its_rate(simulate, mb_s, node_mb_s, nodes):
+    site, file_system, jobs = Site(2, 0), Card(mb_s), 80 if mb_s > 100 else 6
+    mb = 4 * (30 * mb_s // (4 * jobs * nodes))
+    writes = (
+        site.write_packs(f"{at:02}", mb, node_mb_s, file_system, worth_s=99 - at, nodes=nodes) for at in range(jobs)
+    )
+    ended_s, least_s = simulate(site.run(*writes)), jobs * nodes * mb / mb_s
+    assert max(ended_s.values()) < 1.1 * least_s + mb / node_mb_s
+    assert sum(ended_s.values()) / jobs < 0.8 * least_s
+    assert site.requests < 700 * max(ended_s.values())
+
+
+def test_turns_on_a_file_system_outlast_a_hung_node_and_the_server_that_gives_them(simulate):
+    site, file_system = Site(2, 0), Card(20)
+
+    async def meddle():
+        Turn(site.fleet("node"), Hold("hung"), Urgency.RESCUE, Priority(None, 1e9, 1000 * MB)).begin()
+        await asyncio.sleep(8)
+        site.servers[0].is_dead = True
+
+    writes = (site.write_packs(str(at), 200, 1000, file_system, worth_s=99 - at) for at in range(4))
+    ended_s = simulate(site.run(meddle(), *writes))
+    assert ended_s["0"] < 25 and ended_s["1"] < 35 and max(ended_s.values()) < 40 + 10  # each needs 10 s
