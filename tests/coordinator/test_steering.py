@@ -128,6 +128,7 @@ def test_a_stopped_job_waits_for_an_absent_server_for_as_long_as_its_cut_took_to
     job, server = stopped_with_one_copy(scene, monkeypatch, 120)
     server.stop(down_s)
     began_s = scene.kernel.now_s
+    scene.until(lambda: "it waits for its newest cut" in scene.status(job).reason, TIMING.patience_s, 0.5)
     scene.until(lambda: scene.record(job).epoch > 1, 200, 0.5)
     assert bool(scene.record(job).kept) == (down_s < 120)
     assert min(down_s, 120) <= scene.kernel.now_s - began_s < min(down_s, 120) + 2 * TIMING.patience_s

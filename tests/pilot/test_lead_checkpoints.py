@@ -72,3 +72,15 @@ def test_an_order_that_misses_its_boundary_behind_a_failing_cut_does_not_wait_fo
         start.cancel()
 
     asyncio.run(main())
+
+
+async def test_no_cut_builds_on_what_was_copied_ahead_of_one_that_then_failed():
+    lead = await start_lead()
+    lead.cutter.start_afresh = Mock()
+    lead.cutter.capture.side_effect = [Mock(), CannotCut("a rank did not park")]
+    lead.cuts.order(TakeCut(incarnation=INCARNATION, cut=1, copy_to=["a", "b"], stay_parked=True, head_start_s=1e-9))
+    while lead.cutter.capture.call_count < 2:
+        await asyncio.sleep(0)
+    await settle()
+    assert lead.cutter.store.called and lead.cutter.start_afresh.called
+    lead.serving.cancel()

@@ -114,14 +114,18 @@ class StoreClient:
     def cargo(self, most_bytes: int) -> Cargo:
         return Cargo(self._fleet, most_bytes)
 
-    async def all_held(self, chunks: Iterable[Digest], sites: Iterable[str], *, hashes: bool) -> bool:
-        """Whether each chunk is on a server of these sites that is within reach. They are asked in turn."""
+    async def why_not_held(self, chunks: Iterable[Digest], sites: Iterable[str], *, hashes: bool) -> StoreError | None:
+        """None if each chunk is on a server of these sites that is within reach. They are asked in turn."""
         missing, within_s = set(chunks), 0.0 if hashes else math.inf
+        searched, errors, sites = self._fleet.server_list.addresses, list[StoreError](), list(sites)
         for site in sites:
             for batch in batches(sorted(missing), MAX_DIGESTS):
                 servers = self._fleet.responsive(site)
-                missing -= (await self._fleet.locate(batch, servers, patient=True, hashed_within_s=within_s))[0].keys()
-        return not missing
+                silent = (each for each in self._fleet.servers(site) if each not in servers)
+                found, failures = await self._fleet.locate(batch, servers, patient=True, hashed_within_s=within_s)
+                errors += [*failures, *(StoreError(f"{each} is out of reach") for each in silent)]
+                missing -= found.keys()
+        return self._fleet.not_found(min(missing), errors, searched, sites) if missing else None
 
     async def answering_first(self, sites: Sequence[str]) -> list[str]:
         """The same sites, beginning with the first at which a server answers promptly and is not hung."""

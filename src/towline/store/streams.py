@@ -109,7 +109,7 @@ class Streams:
         few = (well or servers)[: width_for(self._offered_bytes)]
         for depth in range(_PROMPT_DEPTH):
             for server in few:
-                if self._waiting and self._count_at(server) == depth < self._depth(server):
+                if self._waiting and self._count_at(server) == depth < self._depth(server, len(few)):
                     self._send(server, self._take_for(server))
         for block in [block for block in self._waiting if not any(self._may_take(each, block) for each in few)]:
             self._send_further(block, servers)
@@ -132,8 +132,10 @@ class Streams:
     def _count_at(self, server: Server) -> int:
         return sum(request.server is server for request in self._requests)
 
-    def _depth(self, server: Server) -> int:
-        return _PROMPT_DEPTH if (pace := self._paces.get(server)) and pace.took_s < _PROMPT_S else 1
+    def _depth(self, server: Server, width: int) -> int:
+        """A server gives a free place to the next in line that has a request waiting, so a cut always keeps a few."""
+        is_prompt = (pace := self._paces.get(server)) and pace.took_s < _PROMPT_S
+        return _PROMPT_DEPTH if is_prompt else math.ceil(_PROMPT_DEPTH / width) if pace else 1
 
     def _may_take(self, server: Server, block: _Block) -> bool:
         """While a block is stuck at a hung server, those that have refused it are tried again from time to time."""

@@ -224,6 +224,11 @@ class Checkpoints:
         copyings = (self._progress_of(job, candidate).copying for candidate in job.candidates)
         return next((copying.trouble for copying in copyings if copying and copying.trouble), None)
 
+    def awaited_trouble(self, job: Job) -> StorageTrouble | None:
+        """That of the newest cut, for as long as a restart waits for it."""
+        newest = self._progress_of(job, job.candidates[-1]) if job.candidates else None
+        return newest.copying.trouble if newest and newest.copying and not newest.overdue else None
+
     def stuck_for_long(self, job: Job) -> StorageTrouble | None:
         """The trouble, if every copy that is under way has been stuck for `patience_s`. One not yet begun is not."""
         progresses = [self._progress_of(job, candidate) for candidate in job.candidates if candidate.copy_to]

@@ -126,6 +126,8 @@ class JobStatuses:
         obstacle = self._lifecycle.obstacles.announced.get(job.id)
         if obstacle is None and job.id in self._context.unintroduced:
             return "queued", waits.AwaitsPlacement("the coordinator has just taken over, and is reading the queue")
+        if isinstance(obstacle, waits.AwaitsCopy | None) and (trouble := self._checkpoints.awaited_trouble(job)):
+            return "queued", waits.CutOutOfReach(trouble)
         return "queued", obstacle or waits.AwaitsPlacement(self._context.scheduler.reason(job.id) or "to be placed")
 
     def _starting(self, job: Job, _: states.Starting) -> Shown:

@@ -251,6 +251,8 @@ class Checkpoints:
             self._reply(stored := await self._write(capture, order))
         except CannotCut as error:
             error.lasting &= not self._only_between_steps
+            if order.head_start_s:  # what was copied ahead is collected with this cut's hold
+                self._cutter.start_afresh()
             return self._refuse(order, error)
         if order.stay_parked:
             await self._changes.until(lambda: self._unparked >= order.cut or self._waiting())

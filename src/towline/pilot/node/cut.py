@@ -244,8 +244,10 @@ class NodeCuts:
             finally:
                 self._tried = {digest: size for digest, size in counting.sizes.items() if digest not in self._sizes}
         hashes = step.cut >= FINAL_CUT  # a move may be racing its pilot's end
-        if step.confirm_at and not await self._store.all_held(counting.only_named, step.confirm_at, hashes=hashes):
-            raise CannotCut("the store has lost a part of an earlier cut, so everything is to be written again")
+        earlier = counting.only_named
+        if step.confirm_at and (gap := await self._store.why_not_held(earlier, step.confirm_at, hashes=hashes)):
+            fate = "has lost" if gap.code == "lost" else "cannot reach"
+            raise CannotCut(f"the store {fate} a part of an earlier cut, so everything is to be written again: {gap}")
         self._sizes, self._manifests = counting.sizes, counting.manifests
         stored.other_sites = sorted(writer.other_sites)
         return stored
