@@ -14,7 +14,7 @@ from towline.protocol.store import CompareTallies, Hold
 from towline.protocol.transfers import Priority, Tally, Urgency
 from towline.store.api import StoreError
 from towline.store.server.file_system_turns import FileSystemTurns
-from towline.store.server.line import Line
+from towline.store.server.line import Line, Transfer
 from towline.store.server.ordering import Standing, in_order
 from towline.store.server.window import Window
 from towline.store.turns import Turn
@@ -192,6 +192,49 @@ async def later(delay_s, work):
     await work
 
 
+def test_places_go_by_urgency_and_then_to_the_older_transfer(simulate):
+    site, window, order = Site(1, 0), Window(1), []
+
+    async def enter(transfer):
+        place = await window.enter(transfer)
+        order.append(transfer)
+        place.leave()
+
+    async def run():
+        transfers = []
+        for name, urgency in [(name, urgency) for name in "ba" for urgency in reversed(Urgency)]:
+            transfers.append(site.servers[0].line.write(Hold(name, 1, urgency), urgency, Priority(size_bytes=10**9)))
+            await asyncio.sleep(0.01)
+        first = await window.enter(Transfer(Urgency.RESCUE))
+        tasks = [asyncio.create_task(enter(each)) for each in reversed(transfers)]
+        await asyncio.sleep(0)
+        tasks.pop().cancel()
+        first.leave()
+        await asyncio.gather(*tasks)
+        assert order == sorted(transfers[1:], key=lambda each: each.urgency)
+
+    simulate(site.run(run()))
+
+
+@pytest.mark.parametrize(("messages_s", "places"), [(30, 3), (150, 15), (1000, 24), (5, 2)])
+def test_periodic_work_keeps_only_a_short_queue_and_urgent_work_passes_it(simulate, messages_s, places):
+    window, periodic, rescue = Window(24, delay_s=0.1), Transfer(Urgency.PERIODIC), Transfer(Urgency.RESCUE)
+
+    async def run():
+        taken = []
+        for _ in range(600):
+            taken += iter(lambda: window.try_enter(periodic), None)
+            await asyncio.sleep(1 / messages_s)
+            taken.pop(0).leave(CHUNK)
+        taken += iter(lambda: window.try_enter(periodic), None)
+        assert len(taken) == places
+        assert len(list(iter(lambda: window.try_enter(rescue), None))) == min(places, 16 if places > 12 else 24)
+        taken.pop().leave()
+        assert not window.try_enter(periodic)
+
+    simulate(run())
+
+
 def test_dearer_cuts_overtake_those_that_got_their_notice_first(simulate):
     site = Site(1, 14)
     young = [site.put(name, 68, 1000, worth_s=10, due_in_s=18) for name in "xyz"]
@@ -206,7 +249,7 @@ def test_servers_stay_busy_however_slow_each_writer_is_and_the_first_still_ends_
     ended_s = simulate(site.run(*(site.put(f"{at:03}", 200, node_mb_s, worth_s=1000 - at) for at in range(jobs))))
     least_s = jobs * 200 / (servers * 100)
     assert max(ended_s.values()) < 1.1 * least_s + 200 / node_mb_s  # the last may begin when all others have ended
-    assert sum(ended_s.values()) / jobs < 0.8 * least_s  # with equal shares, all would end last
+    assert sum(ended_s.values()) / jobs < 0.65 * (least_s + 200 / node_mb_s)  # the best is 0.5
     assert site.requests < 5 * servers * max(ended_s.values())
 
 

@@ -8,48 +8,8 @@ from towline.lab.disk_faults import DiskSwitch
 from towline.protocol.deployment import LinkConfig
 from towline.protocol.store import Hold
 from towline.protocol.transfers import Urgency
-from towline.store.server.precedence import Window
 
 MEGABYTE = 1 << 20
-
-
-async def test_places_go_by_urgency_and_then_to_the_older_transfer():
-    window, order = Window(1), []
-
-    async def transfer(rank):
-        await window.enter(rank)
-        order.append(rank)
-        window.leave(rank[0])
-
-    await window.enter((Urgency.PERIODIC, 0))
-    ranks = [(urgency, since_s) for since_s in (2, 1) for urgency in reversed(Urgency)]
-    tasks = [asyncio.create_task(transfer(rank)) for rank in ranks]
-    await asyncio.sleep(0)
-    tasks.pop().cancel()
-    window.leave(Urgency.PERIODIC)
-    await asyncio.gather(*tasks)
-    assert order == sorted(ranks[:-1])
-
-
-def test_periodic_work_keeps_only_a_short_queue_and_urgent_work_passes_it():
-    window, periodic = Window(24, delay_s=0.1), (Urgency.PERIODIC, 0)
-
-    def settle(messages_s):
-        under_way = 0
-        for _ in range(200):
-            while window.try_enter(periodic):
-                under_way += 1
-            window.leave(Urgency.PERIODIC, under_way / messages_s)
-            under_way -= 1
-        for _ in range(under_way):
-            window.leave(Urgency.PERIODIC)
-        return under_way + 1
-
-    assert [settle(rate) for rate in (30, 150, 1000, 5)] == [3, 15, 24, 2]
-    assert [window.try_enter(periodic) for _ in range(3)] == [True, True, False]
-    assert [window.try_enter((Urgency.RESCUE, 9)) for _ in range(3)] == [True, True, False]
-    window.leave(Urgency.PERIODIC)
-    assert not window.try_enter(periodic)
 
 
 def over_a_slow_link(path):

@@ -8,9 +8,9 @@ import itertools
 import math
 
 _MORE, _FEWER = 2.0, 2 / 3
-_WORTH_MORE = 1.2  # the rate must rise by this factor for more to be served
-_WORTH_FEWER = 0.93
-_TRIALS = (_MORE, 1.0, _FEWER, 1.0, 1.0, 1.0)
+_WORTH_MORE = 1.15  # the rate must rise by this factor for more to be served
+_WORTH_FEWER = 0.95
+_TRIALS = (_MORE, 1.0, _FEWER, _MORE, 1.0)  # each follows a round with the usual number
 
 
 class Width:

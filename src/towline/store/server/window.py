@@ -23,7 +23,7 @@ _FIRST_PLACES = 4
 _SMOOTHING = 0.2
 _FULL_BYTES = MAX_CHUNK_BYTES // 8  # a smaller request says nothing of the rate
 _LEAST_OVERDUE_S, _OVERDUE_FACTOR = 1.0, 4
-_LEAST_SAMPLES, _LEAST_ROUND_S = 3, 0.05
+_LEAST_SAMPLES, _LEAST_ROUND_S = 4, 0.05
 _PASSING = -1  # in place of the urgency of a small transfer
 
 
@@ -33,7 +33,8 @@ class Place:
     transfer: Transfer
     level: int  # its urgency when it was given
     began_s: float
-    moved_before_bytes: int  # by the whole window
+    moved_before_bytes: int  # this and the next are of the whole window
+    ended_before: int
     round: int | None  # in which it was given, if it had to wait
 
     def leave(self, moved_bytes: int = 0) -> None:
@@ -61,7 +62,7 @@ class Window:
         self._width = Width(min(most, _LEAST_PLACES), most)
         self._round = _Round(0, now_s())
         self._usual_s = _LEAST_OVERDUE_S
-        self._moved_bytes = 0
+        self._moved_bytes = self._ended = 0  # of all requests that have ended
         self._passed_bytes = 0  # by how much small transfers are ahead of the large ones that wait
         self._taken: dict[Place, None] = {}  # oldest first
         self._waiting: dict[
@@ -111,7 +112,7 @@ class Window:
         return counted < self.places and (len(self._taken) < self.most or len(rivals) < 2 * self.most // 3)
 
     def _give(self, transfer: Transfer, level: int, round_number: int | None) -> Place:
-        self._taken[place := Place(self, transfer, level, now_s(), self._moved_bytes, round_number)] = None
+        self._taken[place := Place(self, transfer, level, now_s(), self._moved_bytes, self._ended, round_number)] = None
         transfer.under_way += 1
         transfer.count(0)
         return place
@@ -148,7 +149,7 @@ class Window:
     def take_back(self, place: Place, moved_bytes: int) -> None:
         if place not in self._taken:
             return
-        self._moved_bytes += moved_bytes
+        self._moved_bytes, self._ended = self._moved_bytes + moved_bytes, self._ended + 1
         if moved_bytes >= _FULL_BYTES:
             self._measure(place, max(now_s() - place.began_s, 1e-6))
         if place.level != _PASSING:
@@ -163,7 +164,7 @@ class Window:
     def _measure(self, place: Place, took_s: float) -> None:
         self._usual_s += _SMOOTHING * (min(took_s, self._overdue_after_s()) - self._usual_s)
         if self._delay_s:
-            fitting = len(self._taken) * self._delay_s / took_s
+            fitting = (self._ended - place.ended_before) * self._delay_s / took_s
             if fitting > self._fitting or took_s > self._delay_s:  # an idle window says nothing of its limit
                 step = _SMOOTHING * (min(fitting, 2 * self._fitting) - self._fitting)
                 self._fitting = min(max(self._fitting + step, _LEAST_PLACES), self.most)

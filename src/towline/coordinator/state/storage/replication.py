@@ -439,7 +439,7 @@ class Replication:
             self._step(copying)
 
     def note_progress(self, copying: Copying, site: str, has_advanced: bool, is_queued: bool, has_more: bool) -> None:
-        """Takes a site's report on a try. One that neither advances nor waits for its turn fails in the end.
+        """Takes a site's report on a try. One that neither advances nor waits in a line that moves fails in the end.
 
         `has_more`: the site is asking for bytes. Otherwise it may be hashing, which takes longer for a larger root.
         """

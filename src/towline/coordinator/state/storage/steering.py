@@ -114,14 +114,19 @@ class Steering:
     def steered(self, name: str, result: Tallies | StoreError) -> None:
         site = self._sites[name]
         site.is_asked = False
-        for tally in () if isinstance(result, StoreError) else result.transfers:
-            if transfer := site.transfers.get((tally.name, tally.is_copy)):
-                has_advanced = transfer.note(tally, self._context.now_s)
-                if transfer.copying:
-                    has_more = tally.done_bytes < tally.whole_bytes and bool(tally.under_way)
-                    self._replication.note_progress(transfer.copying, name, has_advanced, _is_queued(tally), has_more)
-                if transfer.hold and transfer.source != name:
-                    self._tell_planner(name, transfer.hold, transfer, tally, has_advanced)
+        heard = [
+            (transfer, tally, transfer.note(tally, self._context.now_s))
+            for tally in (() if isinstance(result, StoreError) else result.transfers)
+            if (transfer := site.transfers.get((tally.name, tally.is_copy)))
+        ]
+        does_line_move = any(has_advanced and tally.is_copy for _, tally, has_advanced in heard)
+        for transfer, tally, has_advanced in heard:
+            if transfer.copying:
+                is_queued = _is_queued(tally) and does_line_move
+                has_more = tally.done_bytes < tally.whole_bytes and bool(tally.under_way or tally.waiting)
+                self._replication.note_progress(transfer.copying, name, has_advanced, is_queued, has_more)
+            if transfer.hold and transfer.source != name:
+                self._tell_planner(name, transfer.hold, transfer, tally, has_advanced)
 
     def _tell_planner(self, site: str, hold: Hold, transfer: _Transfer, tally: Tally, has_advanced: bool) -> None:
         """Of a transfer that has yet to begin, or that is only being read back, the stores can say nothing."""
