@@ -2,6 +2,7 @@
 
 import asyncio
 import sys
+from types import SimpleNamespace
 
 import psutil
 import pytest
@@ -11,7 +12,7 @@ from towline.host.tasks import Tasks
 from towline.pilot.node import prefetch
 from towline.pilot.node.arrivals import Arrivals
 from towline.protocol.base import Endpoint
-from towline.protocol.orders import Assignment, EarlyLaunch, Exited, Started
+from towline.protocol.orders import EarlyLaunch, Exited, FormerNodes, Started
 from towline.store.carrying import Cargo
 
 HOLD = """if True:
@@ -29,7 +30,7 @@ def stored_bytes(rig, site):
     return sum(path.stat().st_size for path in (rig.home.path / "sites" / site / "store-0").rglob("*"))
 
 
-@pytest.mark.parametrize("guess", ["right", "wrong", "dead"])
+@pytest.mark.parametrize("guess", ["right", "late", "wrong", "dead"])
 async def test_a_move_is_right_whatever_became_of_the_guess(two_sites, tmp_path, guess):
     rig = two_sites
     source, next_node, other = await rig.add_nodes("a", "b", "b")
@@ -40,26 +41,27 @@ async def test_a_move_is_right_whatever_became_of_the_guess(two_sites, tmp_path,
     while not (gates / "ready").exists():
         await asyncio.sleep(0.05)
     early = replace(rig.plan(spec, [next_node]), early="1.1")
+    former = FormerNodes(incarnation=run.incarnation, nodes=run.launch.nodes)
+    if guess == "dead":
+        former.nodes = [replace(former.nodes[0], endpoint=Endpoint("a", "unix:run/nobody"))]
 
     async def repeat_order():
         while True:
-            next_node.order(EarlyLaunch(launch=early))
+            next_node.order(EarlyLaunch(launch=early, former=former))
             await asyncio.sleep(0.2)
 
-    ordering = asyncio.create_task(repeat_order())
-    nodes = [replace(early.nodes[0], endpoint=Endpoint("b", "unix:run/nobody"))] if guess == "dead" else early.nodes
     proxy = psutil.Process(next_node.process.pid)
-    before_bytes = proxy.memory_info().rss
-    checkpoint = await run.cut(stay_parked=True, copy_to=["a", "b"], next_nodes=nodes)
-    while stored_bytes(rig, "b") < 64 << 20 or (
-        guess != "dead" and proxy.memory_info().rss < before_bytes + (48 << 20)
-    ):
+    filled_bytes = 0 if guess == "dead" else proxy.memory_info().rss + (48 << 20)
+    ordering = None if guess == "late" else asyncio.create_task(repeat_order())
+    checkpoint = await run.cut(stay_parked=True, copy_to=["a", "b"])
+    ordering = ordering or asyncio.create_task(repeat_order())
+    while stored_bytes(rig, "b") < 64 << 20 or proxy.memory_info().rss < filled_bytes:
         await asyncio.sleep(0.1)
     await run.stop()
     (gates / "go").touch()
     ordering.cancel()
-    launch, node = (replace(early, resume=checkpoint), next_node) if guess == "right" else (None, other)
-    exited = await rig.send(launch or rig.plan(spec, [other], checkpoint), [node]).report(Exited)
+    launch = rig.plan(spec, [other], checkpoint) if guess == "wrong" else replace(early, resume=checkpoint)
+    exited = await rig.send(launch, [other if guess == "wrong" else next_node]).report(Exited)
     assert await rig.printed(exited) == "True\n"
 
 
@@ -116,21 +118,18 @@ async def test_each_chunk_is_read_once_and_only_after_it_has_arrived(room):
     await site.tasks.close()
 
 
-async def test_each_next_node_hears_only_of_its_own_ranks(monkeypatch):
-    heard = {}
-
-    class Channel:
-        def __init__(self, endpoint):
-            self.send, self.close = lambda coming: heard.setdefault(endpoint.address, []).extend(coming.chunks), list
-
-        async def drain(self):
-            pass
-
-    monkeypatch.setattr(prefetch, "Channel", Channel)
-    nodes = [Assignment(pilot="p", node=n, endpoint=Endpoint("b", f"n{n}"), held=[2 * n, 2 * n + 1]) for n in (0, 1)]
-    announcer = prefetch.Announcer(nodes, lambda process: process, lambda endpoint: asyncio.sleep(0, endpoint))
-    for rank in range(4):
-        announcer.note(rank, f"of {rank}", prefetch.LEAST_BYTES // 2)
-    await until(lambda: len(heard) == 2)
-    assert heard == {"n0": ["of 0", "of 1"], "n1": ["of 2", "of 3"]}
-    announcer.close()
+async def test_a_next_node_hears_of_its_own_slots_chunks_in_each_cut_however_late_it_asks():
+    heard, announcer = [], prefetch.Announcer(lambda process: process // 10)
+    channel = SimpleNamespace(send=lambda coming: heard.extend(coming.chunks), drain=lambda: asyncio.sleep(0))
+    for cut in ("old", "first"):
+        announcer.forget()
+        for process in (10, 20, 30):
+            announcer.note(process, f"{cut} {process}")
+    telling = asyncio.create_task(announcer._tell(channel, {1, 3}))
+    await until(lambda: heard)
+    announcer.forget()
+    announcer.note(20, "second 20")
+    announcer.note(30, "second 30")
+    await until(lambda: len(heard) > 2)
+    assert heard == ["first 10", "first 30", "second 30"]
+    telling.cancel()

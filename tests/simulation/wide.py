@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING
 
 from tests.simulation.kernel import Host
 from tests.simulation.links import pause
-from towline.pilot.node import prefetch, sharing
+from towline.pilot.node import sharing
 from towline.store import reader, streams, writer
 
 if TYPE_CHECKING:
@@ -21,7 +21,6 @@ LIMITS: list[tuple[object, str, object]] = [
     (streams, "_TELLING_BYTES", 1),
     (reader, "_LEAST_SHARED_BYTES", 1),
     (sharing, "_PIECE_BYTES", 100),
-    (prefetch, "LEAST_BYTES", 1),
 ]
 
 

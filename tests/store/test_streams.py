@@ -9,7 +9,7 @@ import pytest
 
 from tests.store.steps import CUT, assert_readable, failure
 from tests.support.stores import Stores
-from towline.host.tasks import Tasks
+from towline.host.tasks import Tasks, cancel_all
 from towline.protocol.store import Claim, Get, Hold, Locate
 from towline.store import streams
 from towline.store.api import MAX_CHUNK_BYTES, StoreError
@@ -87,6 +87,7 @@ async def site_of(monkeypatch):
     monkeypatch.setattr(streams, "now_s", lambda: sites[0].now_s)
     monkeypatch.setattr(streams, "until_hung", lambda hosts: hosts[0].hung.wait())
     yield lambda count: sites.append(Site(count)) or sites[0]
+    await cancel_all(sites[0].writes)
     await sites[0].background.close()
 
 

@@ -16,7 +16,6 @@ import msgspec
 from towline.protocol.base import Digest, Incarnation, Message, Record
 from towline.protocol.causes import Failure as Failure
 from towline.protocol.delivery import NodeRequest as AboutDelivery
-from towline.protocol.orders import Assignment
 from towline.protocol.progress import PrintedLine
 from towline.protocol.snapshot import Follow
 from towline.protocol.stacks import GetStacks
@@ -320,7 +319,6 @@ class Store(Message):
     attempt: int
     cut: int
     copy_to: list[str]
-    next_nodes: list[Assignment] = []
     urgency: Urgency = Urgency.PERIODIC
     priority: Priority = Priority()
     confirm_at: list[str] = []  # if given, it is refused unless these sites still hold what it names of earlier cuts
@@ -332,8 +330,14 @@ class Weigh(Message):
     attempt: int
 
 
+class AwaitChunks(Message):
+    """From a node of an early launch to one that has some of its slots now. Any number of `Coming` follow."""
+
+    slots: list[int]
+
+
 class Coming(Message):
-    """From a node to one that its ranks are moving to: these chunks of their memory are being written."""
+    """These chunks of those slots' memory are being written, in a cut for which the ranks stay parked."""
 
     chunks: list[Digest]
 

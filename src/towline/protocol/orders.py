@@ -72,6 +72,11 @@ class Launch(Message):
     fan_out: int = FAN_OUT  # of its `GangTree`
 
 
+class FormerNodes(Record):
+    incarnation: Incarnation
+    nodes: list[Assignment]
+
+
 class EarlyLaunch(Message):
     """Sent to every node of a launch that is expected, under the name `launch.early`. It has no answer.
 
@@ -81,6 +86,7 @@ class EarlyLaunch(Message):
 
     launch: Launch
     copy_to: list[str] = []  # the sites that the checkpoint is on its way to. Nodes there wait for each chunk
+    former: FormerNodes | None = None  # until there is a checkpoint: those that will write it, and can name its chunks
     called_off: bool = False
 
 
@@ -98,7 +104,6 @@ class TakeCut(Message):
     copy_to: list[str] = []  # the sites that will be asked to hold it, so that copying can start early
     stay_parked: bool = False  # for a move: the ranks stay still until Stop or Unpark
     whole: bool = False  # an earlier cut is stuck or lost, so put every chunk again
-    next_nodes: list[Assignment] = []  # for a move: where the ranks are to go
     urgency: Urgency = Urgency.PERIODIC
     priority: Priority = Priority()
     head_start_s: float = 0.0  # for a move: the ranks first run on for so long, while their present state is copied

@@ -3,7 +3,6 @@
 from collections.abc import Callable
 
 from towline.coordinator.state.context import Context
-from towline.coordinator.state.early_launches import EarlyLaunches
 from towline.coordinator.state.launches import launch_of
 from towline.coordinator.state.machine.actions import Order
 from towline.coordinator.state.records import IncarnationRecord, Job
@@ -15,8 +14,8 @@ from towline.protocol.orders import AwaitHandlers, Launch, LeadOrder, Stop, Take
 
 
 class Dispatch:
-    def __init__(self, context: Context, replication: Replication, early: EarlyLaunches) -> None:
-        self._context, self._replication, self._early = context, replication, early
+    def __init__(self, context: Context, replication: Replication) -> None:
+        self._context, self._replication = context, replication
         self.delivery_terms: Callable[[Job], DeliveryTerms | None] = lambda job: None
 
     def send(self, job: Job, incarnation: IncarnationRecord, orders: list[Order], place: Place) -> None:
@@ -73,7 +72,6 @@ class Dispatch:
             copy_to=[*copy_to[:1], *early],
             stay_parked=incarnation.stay_parked,
             whole=incarnation.whole or self._has_lost_server(job),
-            next_nodes=self._early.next_nodes(job) if incarnation.stay_parked else [],
             urgency=place.urgency,
             priority=place.priority_at(self._context.now_s),
             head_start_s=incarnation.head_start_s,

@@ -15,7 +15,7 @@ from towline.coordinator.state.records import Job
 from towline.coordinator.state.storage.replication import Replication
 from towline.protocol.base import Digest, Incarnation, JobId
 from towline.protocol.jobs import Stored
-from towline.protocol.orders import Assignment, EarlyLaunch
+from towline.protocol.orders import Assignment, EarlyLaunch, FormerNodes
 from towline.scheduler.instructions import PrepareJob
 
 
@@ -66,9 +66,6 @@ class EarlyLaunches:
         self.call_off(job)
         return ""
 
-    def next_nodes(self, job: Job) -> list[Assignment]:
-        return early.nodes if (early := self._early.get(job.id)) else []
-
     def _begin(self, job: Job, nodes: list[Assignment]) -> _Early:
         context = self._context
         name = f"{context.term}.{context.new_ticket()}"
@@ -94,6 +91,8 @@ class EarlyLaunches:
         launch = launch_of(self._context.tables, self._replication, job, Incarnation(job.id, early.epoch), early.nodes)
         launch.resume, launch.early = resume, early.name
         order = EarlyLaunch(launch=launch, called_off=called_off)
+        if job.incarnation and job.holds_slots and not (resume or called_off):
+            order.former = FormerNodes(incarnation=job.incarnation.id, nodes=job.incarnation.nodes)
         if job.candidates:
             order.copy_to = job.candidates[-1].copy_to[: self._context.deployment.copies]
         for site in dict.fromkeys(node.endpoint.site for node in early.nodes):

@@ -80,7 +80,7 @@ class Incarnations:
         # The last to have stopped for lost messages: when, and on which pilots. A pilot's end may yet explain that.
         self._severed = deque[tuple[float, Incarnation, list[PilotId]]](maxlen=_MOST_SEVERED)
         self.early = EarlyLaunches(context, replication)
-        self.dispatch = Dispatch(context, replication, self.early)
+        self.dispatch = Dispatch(context, replication)
         self.sick = SickNodes(context)
         self._blame = Blame(context, self.sick)
         self._slow = SlowNodes(context, self.sick, self._blame)

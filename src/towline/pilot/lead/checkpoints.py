@@ -267,7 +267,7 @@ class Checkpoints:
         with contextlib.suppress(CannotCut, TimeoutError):
             async with asyncio.timeout(2 * order.head_start_s):
                 capture = await self._cutter.capture(copy_to=order.copy_to, urgency=order.urgency)
-                await self._cutter.store(capture, order.cut, order.copy_to, (), order.urgency, order.priority)
+                await self._cutter.store(capture, order.cut, order.copy_to, order.urgency, order.priority)
                 await asyncio.sleep(order.head_start_s)
         await self._cutter.end()
 
@@ -281,7 +281,6 @@ class Checkpoints:
                 capture,
                 order.cut,
                 order.copy_to,
-                order.next_nodes,
                 order.urgency,
                 priority,
                 may_be_last=order.stay_parked,

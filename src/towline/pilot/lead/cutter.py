@@ -26,7 +26,6 @@ from towline.protocol import gang
 from towline.protocol.base import Refusal
 from towline.protocol.causes import CutProblem, Node
 from towline.protocol.jobs import Stored
-from towline.protocol.orders import Assignment
 from towline.protocol.queue_calls import ScriptState
 from towline.protocol.snapshot import SNAPSHOT_VERSION, Snapshot
 from towline.protocol.steps import Step
@@ -186,7 +185,6 @@ class Cutter:
         capture: Capture,
         cut: int,
         copy_to: Sequence[str] = (),
-        next_nodes: Sequence[Assignment] = (),
         urgency: Urgency = Urgency.RESTART,
         priority: Priority = Priority(),
         *,
@@ -199,7 +197,6 @@ class Cutter:
                     attempt=capture.attempt,
                     cut=cut,
                     copy_to=list(copy_to),
-                    next_nodes=list(next_nodes),
                     urgency=urgency,
                     priority=priority,
                 )

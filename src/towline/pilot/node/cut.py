@@ -14,7 +14,6 @@ from towline.pilot.node.prefetch import Announcer
 from towline.pilot.node.rank_processes import RankProcesses
 from towline.protocol import gang
 from towline.protocol.base import Digest, Incarnation, Refusal
-from towline.protocol.orders import Assignment
 from towline.protocol.store import FINAL_CUT, Hold
 from towline.protocol.transfers import Urgency
 from towline.store.api import Data, StoreError, Writer
@@ -62,7 +61,7 @@ class CountingWriter:
         for digest, size_bytes in (done := await self._writer.put_some(chunks, threads)):
             self._count(digest, size_bytes)
             if self._announcer:
-                self._announcer.note(rank, digest, size_bytes)
+                self._announcer.note(rank, digest)
         return done
 
     def _count(self, digest: Digest, size_bytes: int) -> None:
@@ -101,7 +100,7 @@ class NodeCut:
         self._frozen: dict[str, Frozen] = {}
         self._left_behind: list[str] = []
         self._in_use: list[bytes] = []
-        self._is_parked = True
+        self._is_parked, self.stays_parked = True, False
 
     async def park(self) -> gang.CutStatus:
         if self._rank_processes:
@@ -117,6 +116,7 @@ class NodeCut:
         await together(part.settle() for part in self._parts.values())
 
     async def freeze(self, *, stay_parked: bool) -> None:
+        self.stays_parked = stay_parked
         for name, part in self._parts.items():
             self._frozen[name] = await part.freeze()
         if self._rank_processes:
@@ -164,7 +164,7 @@ class NodeCuts:
         incarnation: Incarnation,
         store: StoreClient,
         open_cut: Callable[[gang.Park], Awaitable[NodeCut]],
-        announcer: Callable[[Sequence[Assignment]], Announcer],
+        announcer: Announcer,
     ) -> None:
         self._announcer = announcer
         self._incarnation, self._store, self._open_cut = incarnation, store, open_cut
@@ -237,12 +237,12 @@ class NodeCuts:
         site = site_to_write(self._store, step.copy_to)
         hold = Hold.of_cut(self._incarnation, step.cut)
         writer = self._store.writer(site, hold, step.copy_to, step.urgency, step.priority)
-        with contextlib.closing(self._announcer(step.next_nodes)) as announcer:
-            counting = CountingWriter(writer, self._sizes, announcer, self._manifests)
-            try:
-                stored = await cut.store(site, counting)
-            finally:
-                self._tried = {digest: size for digest, size in counting.sizes.items() if digest not in self._sizes}
+        self._announcer.forget()
+        counting = CountingWriter(writer, self._sizes, self._announcer if cut.stays_parked else None, self._manifests)
+        try:
+            stored = await cut.store(site, counting)
+        finally:
+            self._tried = {digest: size for digest, size in counting.sizes.items() if digest not in self._sizes}
         hashes = step.cut >= FINAL_CUT  # a move may be racing its pilot's end
         earlier = counting.only_named
         if step.confirm_at and (gap := await self._store.why_not_held(earlier, step.confirm_at, hashes=hashes)):

@@ -49,7 +49,7 @@ from towline.protocol.causes import (
 from towline.protocol.gang import NodeState
 from towline.protocol.looks import decode_looks
 from towline.protocol.networks import TCP
-from towline.protocol.orders import Broken, Launch, Noted, Report
+from towline.protocol.orders import Broken, FormerNodes, Launch, Noted, Report
 from towline.protocol.snapshot import Follow, Snapshot, decode_snapshot
 from towline.protocol.spawned import root_rank_of
 from towline.protocol.stacks import GetStacks
@@ -94,8 +94,8 @@ class NodeIncarnation:
         self._cleanup.callback(self.release_cores)
         self._cleanup.callback(node_resources.software.use(launch.spec.bundle))
         run_dir = RunPath(self._make_directory(node_resources.memory_dir))
-        line = node_resources.peer_connections.open(launch, node)
-        announcer = functools.partial(Announcer, slot_of=self._slot_of, dial=line.dial_next_node)
+        self._line = line = node_resources.peer_connections.open(launch, node)
+        line.listen(gang.PREFETCH_PURPOSE, (announcer := Announcer(self._slot_of)).serve)
         self._cuts = NodeCuts(launch.incarnation, node_resources.store, self._open_cut, announcer)
         self._cuts.on_error = node_resources.health.doubt
         # A restore from the site's own storage yields to copies, which keep the scarcer links busy.
@@ -110,9 +110,7 @@ class NodeIncarnation:
         self._pages = PageChunks(self._source.unshared(), arrivals, cargo, self._tasks)
         self._killing.callback(self._pages.stop_waiting)
         self._cleanup.callback(self._pages.free)
-        if launch.early:
-            line.listen(gang.PREFETCH_PURPOSE, self._pages.listen_to)
-        self._knows_its_start = False
+        self._knows_its_start = self._reads_ahead = False
         self._times, self._pace = Stopwatch(), PaceMeter()
         self.context = NodeContext(
             launch=launch,
@@ -163,6 +161,15 @@ class NodeIncarnation:
 
     def signal_script(self, number: int) -> None:
         self._rank_processes.signal_script(number)
+
+    def read_ahead(self, former: FormerNodes) -> None:
+        """Asks the nodes that have this one's slots now for the names of what they write."""
+        if not (self._reads_ahead or self._knows_its_start):
+            self._reads_ahead, own = True, set(self._launch.nodes[self.context.node].ranks)
+            for node, place in enumerate(former.nodes):
+                if slots := sorted(own.intersection(place.ranks)):
+                    dial = functools.partial(self._line.dial_former_node, former, node)
+                    self._tasks.start(self._pages.learn_from(dial, slots))
 
     def resume_as(self, launch: Launch, *, awaits_copy: bool) -> None:
         """Gives the checkpoint to start from, or none. With `awaits_copy`, it reads only what has reached this site."""

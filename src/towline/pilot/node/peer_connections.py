@@ -18,7 +18,7 @@ from towline.net.network import DIAL_LIMIT_S, Network
 from towline.net.sockets import closed_on_error
 from towline.protocol.base import Endpoint, Incarnation
 from towline.protocol.gang import CHUNKS_PURPOSE, PREFETCH_PURPOSE, Greeting
-from towline.protocol.orders import Launch
+from towline.protocol.orders import FormerNodes, Launch
 
 Accept = Callable[[int, Link], Awaitable[None]]
 
@@ -71,8 +71,9 @@ class Line:
             link.dial_again = lambda: self._network.dial(other.endpoint, role="proxy")
         return link
 
-    async def dial_next_node(self, endpoint: Endpoint) -> Link:
-        return await self._dial(endpoint, self._node, PREFETCH_PURPOSE, None)
+    async def dial_former_node(self, former: FormerNodes, node: int) -> Link:
+        greeting = Greeting(incarnation=former.incarnation, caller=self._node, called=node, purpose=PREFETCH_PURPOSE)
+        return await _greet(await self._network.dial(former.nodes[node].endpoint, role="proxy"), greeting)
 
     async def _dial(
         self, endpoint: Endpoint, node: int, purpose: str, via: int | None, timeout_s: float = DIAL_LIMIT_S
@@ -89,7 +90,7 @@ class Line:
         del self._accepts[purpose]
 
     def taker(self, greeting: Greeting, site: str) -> Accept | None:
-        if greeting.purpose == PREFETCH_PURPOSE:  # from the job's incarnation before
+        if greeting.purpose == PREFETCH_PURPOSE:  # from the job's next incarnation
             return self._accepts.get(greeting.purpose)
         nodes = self._launch.nodes
         known = 0 <= greeting.caller < len(nodes) and nodes[greeting.caller].endpoint.site == site
@@ -120,7 +121,7 @@ class PeerConnections:
 
         def taker() -> Accept | None:
             if greeting.purpose == PREFETCH_PURPOSE:
-                lines = [line for (each, _), line in self._lines.items() if each.job == greeting.incarnation.job]
+                lines = [line for (each, _), line in self._lines.items() if each == greeting.incarnation]
             else:
                 lines = list(filter(None, [self._lines.get((greeting.incarnation, greeting.early))]))
             return next(filter(None, (line.taker(greeting, link.peer.site) for line in lines)), None)

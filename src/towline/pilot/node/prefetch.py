@@ -1,8 +1,8 @@
 """Brings a restore the chunks of its ranks' memory, ahead of their use.
 
-A cut's root is written last. So while it is being written, each old node tells the next nodes of their ranks' chunks,
-and these fetch each one as it reaches their site. A chunk waits in the memory that its rank is about to take, for as
-long as the early launch lasts, and is freed as the rank is filled from it. What the root does not name is dropped.
+A cut's root is written last. So while it is being written, each new node asks the old ones for the names of its ranks'
+chunks, and fetches each as it reaches its site. A chunk waits in the memory that its rank is about to take, for as long
+as the early launch lasts, and is freed as the rank is filled from it. What the root does not name is dropped.
 """
 
 import asyncio
@@ -15,13 +15,11 @@ from towline.host.tasks import Tasks, Wakeup
 from towline.net.channel import Channel
 from towline.net.link import Link
 from towline.pilot.node.arrivals import Arrivals
-from towline.protocol.base import Digest, Endpoint
-from towline.protocol.gang import Coming
-from towline.protocol.orders import Assignment
+from towline.protocol.base import Digest
+from towline.protocol.gang import AwaitChunks, Coming
 from towline.store.api import Data, Reader, StoreError
 from towline.store.carrying import Cargo
 
-LEAST_BYTES = 16 << 20  # of a node's share, below which a restore has nothing to gain
 MEMORY_SHARE = 0.75  # of what the launch's slots may use
 _AHEAD_BYTES = 128 << 20  # once the ranks are being filled, since more would only touch fresh memory
 _MOST_COMING = 1 << 18
@@ -29,39 +27,42 @@ _AWAITED_AT_ONCE, _READS_AT_ONCE = 256, 32
 
 
 class Announcer:
-    """Tells the next nodes of each chunk of their ranks' memory, and never waits for them."""
+    """Keeps the names of the newest cut's chunks of memory, for the next nodes, which may ask at any time."""
 
-    def __init__(
-        self,
-        next_nodes: Sequence[Assignment],
-        slot_of: Callable[[int], int],
-        dial: Callable[[Endpoint], Awaitable[Link]],
-    ) -> None:
-        self._endpoints = {slot: node.endpoint for node in next_nodes for slot in node.ranks}
-        self._slot_of, self._dial = slot_of, dial
-        self._put_bytes = 0
-        self._untold: dict[Endpoint, list[Digest]] = {}  # bounded by the cut
-        self._telling: dict[Endpoint, asyncio.Task[None]] = {}
+    def __init__(self, slot_of: Callable[[int], int]) -> None:
+        self._slot_of = slot_of
+        self._written: list[tuple[int, Digest]] = []  # each with its slot
         self._changed = Wakeup()
 
-    def note(self, process: int, digest: Digest, size_bytes: int) -> None:
-        if self._endpoints and (endpoint := self._endpoints.get(self._slot_of(process))):
-            self._put_bytes += size_bytes
-            self._untold.setdefault(endpoint, []).append(digest)
-            self._changed.notify()
-        for endpoint in self._untold.keys() - self._telling.keys() if self._put_bytes >= LEAST_BYTES else ():
-            self._telling[endpoint] = asyncio.create_task(self._tell(endpoint, self._untold[endpoint]))
+    def forget(self) -> None:
+        self._written = []
 
-    async def _tell(self, endpoint: Endpoint, untold: list[Digest]) -> None:
-        with contextlib.suppress(OSError), contextlib.closing(Channel(await self._dial(endpoint))) as channel:
-            while await self._changed.until(lambda: untold):
-                channel.send(Coming(chunks=untold))
-                untold.clear()
+    def note(self, process: int, digest: Digest) -> None:
+        self._written.append((self._slot_of(process), digest))
+        self._changed.notify()
+
+    async def serve(self, _: int, link: Link) -> None:
+        tasks = Tasks()
+
+        def begin(channel: Channel, request: AwaitChunks) -> None:
+            tasks.start(self._tell(channel, set(request.slots)))
+
+        try:
+            await Channel(link, AwaitChunks, begin).wait_closed()
+        finally:
+            await tasks.close()
+
+    async def _tell(self, channel: Channel, slots: set[int]) -> None:
+        def untold() -> list[tuple[int, Digest]]:
+            return self._written[count if self._written is told_of else 0 :]
+
+        told_of, count = self._written, 0
+        with contextlib.suppress(OSError):
+            while await self._changed.until(untold):
+                if chunks := [digest for slot, digest in untold() if slot in slots]:
+                    channel.send(Coming(chunks=chunks))
+                told_of, count = self._written, len(self._written)
                 await channel.drain()
-
-    def close(self) -> None:
-        for telling in self._telling.values():
-            telling.cancel()
 
 
 class PageChunks:
@@ -76,19 +77,21 @@ class PageChunks:
         self._turns = asyncio.Semaphore(_READS_AT_ONCE)
         self._freed = Wakeup()
         self._bringers = 0
-        self._knows_all = False
+        self._has_root = asyncio.Event()
 
-    async def listen_to(self, _: int, link: Link) -> None:
-        """To an old node's `Announcer`."""
+    async def learn_from(self, dial: Callable[[], Awaitable[Link]], slots: list[int]) -> None:
+        """From the `Announcer` of one old node, until the root is known."""
 
-        def note(channel: Channel, coming: Coming) -> None:
-            if not self._knows_all and len(self._wanted) < _MOST_COMING:
+        def note(_: Channel, coming: Coming) -> None:
+            if not self._has_root.is_set() and len(self._wanted) < _MOST_COMING:
                 self._add(coming.chunks)
 
-        await Channel(link, Coming, note).wait_closed()
+        with contextlib.suppress(OSError), contextlib.closing(Channel(await dial(), Coming, note)) as channel:
+            channel.send(AwaitChunks(slots=slots))
+            await self._has_root.wait()
 
     def expect_only(self, chunks: Sequence[Sequence[Digest]]) -> None:
-        self._knows_all = True
+        self._has_root.set()
         needed = {chunk for each in chunks for chunk in each}
         self._wanted &= needed
         self._cargo.keep_only(needed)
@@ -118,7 +121,7 @@ class PageChunks:
 
     async def _bring(self, chunk: Digest) -> None:
         def has_room() -> bool:
-            return not (self._cargo.is_full or (self._knows_all and self._cargo.size_bytes > _AHEAD_BYTES))
+            return not (self._cargo.is_full or (self._has_root.is_set() and self._cargo.size_bytes > _AHEAD_BYTES))
 
         async with self._turns:  # a chunk that is awaited is kept, room or not
             await self._freed.until(lambda: has_room() or not self._is_lacking(chunk))
@@ -157,7 +160,7 @@ class PageChunks:
         self._cargo.stop()
 
     def free(self) -> None:
-        self._knows_all = True
+        self._has_root.set()
         self._wanted.clear()
         self._cargo.empty()
         self._freed.notify()

@@ -80,6 +80,8 @@ class EarlyLaunches:
                     self._give_up(job)
                 else:
                     log.info("preparing as node %d of %d", early.node, len(launch.nodes), extra={"job": job})
+            if early.hosted and early.order.former:
+                early.hosted.on_node.read_ahead(early.order.former)
             if early.hosted and launch.resume:
                 site = launch.nodes[early.node].endpoint.site
                 early.hosted.on_node.resume_as(launch, awaits_copy=site in early.order.copy_to)
