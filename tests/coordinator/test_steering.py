@@ -221,3 +221,17 @@ def test_a_cut_whose_store_is_heard_after_its_agent_is_sent_to_one_other_site(mo
     scene.faults.strike("storage_down", "b", 20)
     scene.until(lambda: scene.record(job).checkpoints)
     assert {"a"} in asked and not any({"a", "c"} <= sites for sites in asked)
+
+
+def test_a_cut_that_nodes_take_by_themselves_has_a_deadline_and_a_worth(monkeypatch):
+    writes = []
+    watch_requests(monkeypatch, lambda _, each: isinstance(each, Put) and each.hold.epoch and writes.append(each))
+    scene = Scene("ab", compute="b")
+    scene.submit(ranks=4, steps=200, checkpoint_every_s=10_000)
+    scene.until(lambda: scene.gangs and scene.gangs[0].steps >= 20)
+    scene.faults.strike("coordinator_crash", "a", 100)
+    for allocation in scene.queues["b"].running:
+        scene.queues["b"].preempt(allocation, "preempted", 15.0)
+    scene.until(lambda: writes)
+    assert writes[0].urgency == Urgency.RESCUE
+    assert 0 < writes[0].priority.due_in_s < 15 and writes[0].priority.worth_s > 4 * 15

@@ -20,8 +20,8 @@ from towline.store.client import StoreClient
 
 
 class LastResort:
-    def __init__(self, store: StoreClient, report: Callable[[Report], None]) -> None:
-        self._store, self._report = store, report
+    def __init__(self, store: StoreClient, report: Callable[[Report], None], ends_in_s: Callable[[], float]) -> None:
+        self._store, self._report, self._ends_in_s = store, report, ends_in_s
         self._not_left: CutStored | Exited | None = None
         self._tries_failed_by_stores = 0
         self._is_under_notice = False
@@ -59,10 +59,11 @@ class LastResort:
                 site = (await self._store.answering_first([*sites[turn:], *sites[: turn + 1]]))[0]
                 if not checkpoints.is_saving:
                     self._is_under_notice = any(state.is_under_notice for state in states)
-                    checkpoints.cut_unasked(None if site == sites[0] else site, self._priority(nodes))
+                    checkpoints.cut_unasked(None if site == sites[0] else site, self._priority(nodes, states))
                     tries += 1
 
-    def _priority(self, nodes: Gang) -> Priority:
-        """The other nodes are taken to be like this one."""
+    def _priority(self, nodes: Gang, states: Sequence[NodeState]) -> Priority:
+        """The other nodes are taken to be as large as this one. If only another's end is near, it is a lease away."""
+        due_in_s = self._ends_in_s() if states[0].must_save else nodes.own.context.home.deployment.timing.lease_s
         worth_s = nodes.launch.spec.ranks * (now_s() - self._stored_s)
-        return Priority(None, worth_s, nodes.own.resident_bytes() * len(nodes.nodes))
+        return Priority(due_in_s, worth_s, nodes.own.resident_bytes() * len(nodes.nodes))

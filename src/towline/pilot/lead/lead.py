@@ -63,8 +63,10 @@ _CONNECTING_S, _CONNECTING_BEATS = 15.0, 4  # in the first 15 s, a stall counts 
 
 
 class Lead:
-    def __init__(self, own: NodeIncarnation, store: StoreClient, report: Callable[[Report], None]) -> None:
-        last_resort = LastResort(store, report)
+    def __init__(
+        self, own: NodeIncarnation, store: StoreClient, report: Callable[[Report], None], ends_in_s: Callable[[], float]
+    ) -> None:
+        last_resort = LastResort(store, report, ends_in_s)
         report = self._with_events(last_resort.report)
         self._launch, self._report = own.context.launch, report
         self._incarnation, self._spec = self._launch.incarnation, self._launch.spec

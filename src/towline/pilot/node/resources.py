@@ -34,6 +34,9 @@ class NodeResources:
     warned_at_s: float | None = None  # when it first did
     ends_at_s: Callable[[], float] = lambda: math.inf  # if no warning comes
 
+    def ends_in_s(self) -> float:
+        return min(self.killed_at_s or math.inf, self.ends_at_s()) - now_s()
+
     def must_save(self, leased_until_s: float, resident_bytes: Callable[[], int]) -> bool:
         """Whether this node's end is near, and a job's lease shows that no order to cut would get here.
 
@@ -43,8 +46,7 @@ class NodeResources:
         if lease_left_s > timing.unrenewed_lease_s:
             return False
         margin_s = timing.lease_s if lease_left_s > 0 else max(timing.lease_s, timing.departure_margin_s)
-        ends_in_s = min(self.killed_at_s or math.inf, self.ends_at_s()) - now_s()
-        return ends_in_s < margin_s + resident_bytes() / _SLOW_WRITE_BYTES_S
+        return self.ends_in_s() < margin_s + resident_bytes() / _SLOW_WRITE_BYTES_S
 
     @property
     def memory_dir(self) -> Path:

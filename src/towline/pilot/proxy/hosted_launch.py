@@ -24,7 +24,7 @@ class HostedLaunch:
     ) -> None:
         self.slots = slots_taken(launch, node)
         self.on_node = NodeIncarnation(node_resources, launch, node, report)
-        self.lead = None if node else Lead(self.on_node, node_resources.store, report)
+        self.lead = None if node else Lead(self.on_node, node_resources.store, report, node_resources.ends_in_s)
         self.stopping: asyncio.Task[None] | None = None
 
     def launch(self, launch: Launch) -> None:
