@@ -31,6 +31,9 @@ class Wire:
     def keep_senders_back(self) -> None:
         pass
 
+    def received_bytes(self) -> int:
+        return 0
+
     def close(self) -> None:
         self.is_closed = True
         self._sock.close()

@@ -37,14 +37,18 @@ def rotated(items: Sequence[T], start: int) -> list[T]:
     return [items[(start + step) % len(items)] for step in range(len(items))]
 
 
+def _host_of(address: str) -> str:
+    return address.rpartition(":")[0]
+
+
 def gateway_order(gateways: Sequence[GatewayConfig], via: int, beside: str | None) -> list[int]:
     """The order in which to try gateways: those on the same host as the address `beside`, and then from `via` on.
 
     Data that goes through a gateway on another host crosses a network card two more times.
     """
-    host = beside and beside.rpartition(":")[0]
+    host = beside and _host_of(beside)
     indexes = rotated(range(len(gateways)), via)
-    return sorted(indexes, key=lambda index: gateways[index].address.rpartition(":")[0] != host)
+    return sorted(indexes, key=lambda index: _host_of(gateways[index].address) != host)
 
 
 class Network:
@@ -147,14 +151,30 @@ class Network:
         except OSError as error:
             raise Refusal(f"{self.identity} cannot listen on {address}: {error.strerror}", "cannot_listen") from None
 
+    def is_pinned(self, endpoint: Endpoint) -> bool:
+        """Whether all connections to a store server take the same gateways, for as long as those are up."""
+        sites, me = self.deployment.sites, self.identity
+
+        def has_choice(site: str, address: str | None) -> bool:
+            hosts = [_host_of(gateway.address) for gateway in sites[site].gateways] if site in sites else []
+            return len(hosts) > 1 and (address is None or hosts.count(_host_of(address)) != 1)
+
+        return not (has_choice(endpoint.site, endpoint.address) or has_choice(me.site, self._own_store_address()))
+
+    def _own_store_address(self) -> str | None:
+        site = self.identity.site
+        stores = self.deployment.sites[site].stores if site in self.deployment.sites else []
+        return {Identity("store", str(index), site): each.address for index, each in enumerate(stores)}.get(
+            self.identity
+        )
+
     def _entries(self, site: str, via: int) -> list[str]:
         """The gateways to ask for a relay to `site`, best first. Empty if the site is to be dialled directly."""
         sites, own_site = self.deployment.sites, self.identity.site
         if site == own_site:
             return []
         if (own := sites.get(own_site)) and own.gateways:
-            stores = {Identity("store", str(index), own_site): each.address for index, each in enumerate(own.stores)}
-            order = gateway_order(own.gateways, via, beside=stores.get(self.identity))
+            order = gateway_order(own.gateways, via, beside=self._own_store_address())
             return [own.gateways[index].address for index in order]
         if (
             site in sites and not sites[site].gateways

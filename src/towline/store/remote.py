@@ -91,7 +91,8 @@ class Server:
         self._pools: dict[Bulk, Connections] = {}
         ends = [each for name, each in network.deployment.sites.items() if name in (site, network.identity.site)]
         has_other_gateway = any(len(end.gateways) > 1 for end in ends)
-        self._paces: dict[Urgency | None, Pace] = defaultdict(lambda: Pace(has_other_gateway=has_other_gateway))
+        pace = functools.partial(Pace, has_other_gateway=has_other_gateway, is_pinned=network.is_pinned(self.endpoint))
+        self._paces: dict[Urgency | None, Pace] = defaultdict(pace)
         has_other_way = has_other_gateway and site != me.site
         self._gateway_watch = HungGatewayWatch(self._dial, self.close, background) if has_other_way else None
         self.connections = self._pool(_UNHINDERED)
@@ -319,7 +320,7 @@ class Server:
             own_lane = lane if lane and tries_left else Lane()
             with contextlib.suppress(*[StreamClosed] * bool(tries_left)):
                 async with own_lane.turn(self._connections_of(request), request, ticket) as wire:
-                    with WatchedFetch(self._paces[request.urgency], take, wire.close if tries_left else None) as fetch:
+                    with WatchedFetch(self._paces[request.urgency], take, wire, may_end=bool(tries_left)) as fetch:
                         return await wire.call(request, (), fetch.take, ticket)
         raise AssertionError
 

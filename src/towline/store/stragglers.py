@@ -7,28 +7,31 @@ A link that is slow, or that holds a kind of copy back, does so for all connecti
 same urgency that has finished lately, and a request is only given up a few times.
 
 A lone copy has no such measure. Where there is another gateway, it goes by the last fetches, however long ago. That
-is a guess, so only a few connections are given up on it until some fetch has finished.
+is a guess, so only a few connections are given up on it until some fetch has finished, and only if they
+bring next to nothing: a fetch that shares a slow card is late too. The same holds for every fetch between hosts that
+have gateways of their own, since a new connection would take the same way unless one of those is down.
 """
 
 import asyncio
 import math
-from collections.abc import Callable
 
 from towline.host.clock import now_s
 from towline.store.api import MAX_CHUNK_BYTES
-from towline.store.wire import Chunks, Take
+from towline.store.wire import Chunks, Take, Wire
 
 _LEAST_WAIT_S, _TIMES_SLOWER = 1.0, 8
-_LOOK_EVERY_S = 0.25
+_LOOK_EVERY_S = 1.0
 _RECENT_S = 10.0
 _MOST_GUESSES = 3
+_CRAWLING_BYTES_S = 64 << 10
 _TELLING_BYTES = MAX_CHUNK_BYTES // 4
 
 
 class Pace:
     """Of the fetches of one urgency from one server."""
 
-    def __init__(self, *, has_other_gateway: bool) -> None:
+    def __init__(self, *, has_other_gateway: bool, is_pinned: bool) -> None:
+        self._is_pinned = is_pinned
         self._most_guesses = self._guesses_left = _MOST_GUESSES * has_other_gateway
         self._finished_at_s, self._message_s = -math.inf, 0.0  # of the last large fetch
         self._small_s = 0.0  # that the last fetch took, if it was a small one
@@ -38,13 +41,13 @@ class Pace:
         if size_bytes >= _TELLING_BYTES:
             self._finished_at_s, self._message_s = now_s(), took_s * MAX_CHUNK_BYTES / size_bytes
 
-    def gives_up(self, began_s: float, waited_s: float) -> bool:
-        """Whether to end a fetch that has had nothing for so long. Each guess that says so is counted."""
+    def gives_up(self, began_s: float, waited_s: float, *, crawls: bool) -> bool:
+        """Whether to end a fetch that has had no whole message for so long. Each guess that says so is counted."""
         if waited_s <= max(_LEAST_WAIT_S, _TIMES_SLOWER * self._message_s):
             return False
         if self._finished_at_s > began_s - _RECENT_S:
-            return True
-        is_late = self._guesses_left > 0 and waited_s > _TIMES_SLOWER * self._small_s
+            return crawls or not self._is_pinned
+        is_late = crawls and self._guesses_left > 0 and waited_s > _TIMES_SLOWER * self._small_s
         self._guesses_left -= is_late
         return is_late
 
@@ -52,8 +55,9 @@ class Pace:
 class WatchedFetch:
     """A context for one exchange, which is to give its chunks to `take`."""
 
-    def __init__(self, pace: Pace, take: Take, hang_up: Callable[[], None] | None) -> None:
-        self._pace, self._take, self._hang_up = pace, take, hang_up
+    def __init__(self, pace: Pace, take: Take, wire: Wire, *, may_end: bool) -> None:
+        self._pace, self._take, self._wire, self._may_end = pace, take, wire, may_end
+        self._received_bytes = wire.received_bytes()  # at the last look
         self._began_s = self._waits_since_s = now_s()
         self._size_bytes = 0
         self.was_ended = False
@@ -75,8 +79,10 @@ class WatchedFetch:
         self._waits_since_s = now_s()
 
     def _look(self) -> None:
-        if self._hang_up and self._pace.gives_up(self._began_s, now_s() - self._waits_since_s):
+        before_bytes, self._received_bytes = self._received_bytes, self._wire.received_bytes()
+        crawls = self._received_bytes - before_bytes < _CRAWLING_BYTES_S * _LOOK_EVERY_S
+        if self._may_end and self._pace.gives_up(self._began_s, now_s() - self._waits_since_s, crawls=crawls):
             self.was_ended = True
-            self._hang_up()
+            self._wire.close()
         else:
             self._timer = asyncio.get_running_loop().call_later(_LOOK_EVERY_S, self._look)

@@ -46,6 +46,7 @@ _UNWATCHED_S = 0.05  # most requests are answered sooner than this, and need no 
 _PACED_BURST_S = 0.002
 _CATCH_UP_S = 0.004  # a sender that is later than this stays late, rather than send a burst
 _LEAST_PACED_BYTES = 16 << 10
+_RECEIVED = struct.Struct("128xQ")  # tcpi_bytes_received
 
 T = TypeVar("T")
 Chunks = dict[Digest, Data]
@@ -113,6 +114,12 @@ class Wire:
         Its whole request would otherwise fit in the buffer, and bypass the server's windows.
         """
         self._sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _NEAR_BUFFER_BYTES)
+
+    def received_bytes(self) -> int:
+        """By the kernel's count, which includes a message that has begun to arrive. Always 0 but for TCP."""
+        with contextlib.suppress(OSError, struct.error):
+            return int(_RECEIVED.unpack(self._sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _RECEIVED.size))[0])
+        return 0
 
     def close(self) -> None:
         self.is_closed = True
