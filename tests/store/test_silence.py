@@ -8,7 +8,12 @@ import pytest
 from tests.store.steps import CUT, SIZES, assert_readable, failure, write
 from tests.support.stores import Stores
 from towline.protocol.store import Hold
+from towline.protocol.transfers import Urgency
+from towline.store.api import StoreError
 from towline.store.fleet import Fleet
+from towline.store.server.copies.puller import Puller
+from towline.store.server.copies.wants import Want
+from towline.store.server.line import Transfer
 
 LEASE_S, LIMIT_S = 600, 90
 
@@ -73,3 +78,18 @@ async def test_a_caller_that_did_not_run_does_not_blame_the_server(tmp_path):
         await asyncio.sleep(0.1)
         assert not asking.done()
         asking.cancel()
+
+
+async def test_a_holder_that_fails_a_fetch_during_a_search_has_not_said_that_it_lacks_the_chunk(stores):
+    fleet = stores.closing(Fleet(stores.network("store", "a")))
+    holder, want = fleet.servers("b")[1], Want(Transfer(Urgency.RESTART))
+    want.set_holder("0" * 64, None)
+    holder.is_suspect, holder.is_silent = lambda: True, lambda: False  # so it is asked last
+
+    async def locate(*_, **__):
+        want.failed_sources[holder] = StoreError("store 1 at b is out of reach")
+        return {}, []
+
+    fleet.locate, puller = locate, Puller(fleet, None, None, None, None)
+    puller._note_size = lambda _: None
+    assert (await failure(puller._find_holders(want, ["b"]))).code == "unreachable"

@@ -173,7 +173,7 @@ class Puller:
         """Servers that are suspect or hung are asked last, and one that has already timed out is not waited for."""
         fleet, searched = self._fleet, self._fleet.server_list.addresses
         sites = [fleet.servers(site) for site in (*self._other_sites(sources), self._site)]
-        digests, errors, answered = list(want.homeless), list(want.failed_sources.values()), set[Server]()
+        digests, errors, answered = list(want.homeless), list[StoreError](), set[Server]()
 
         async def ask(servers: list[Server], *, patient: bool) -> None:
             servers = [server for server in servers if server not in want.failed_sources]
@@ -198,6 +198,7 @@ class Puller:
             StoreError(f"{server} is out of reach: it does not answer") for server in others if server.is_silent()
         ]
         await ask([server for server in others if not server.is_silent()], patient=True)
+        errors += want.failed_sources.values()  # these were not asked, and some may have failed only meanwhile
         if digests and any(digests[0] in share.sizes for share in self._dealer.shares):
             errors.append(StoreError("it may be on its way here"))
         if digests and searched == fleet.server_list.addresses:  # else the next round asks the new servers too
