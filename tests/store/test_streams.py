@@ -136,6 +136,15 @@ async def test_a_block_fails_only_once_every_server_has_refused_it(site_of):
     assert (await failure(site.writes[0])).code == "full"
 
 
+async def test_a_server_without_room_for_a_large_request_is_offered_single_blocks(site_of):
+    await (site := site_of(1)).offer(9)
+    await site.pass_time(0.01, site.hosts)
+    site.hosts[0].answer(StoreError("no", "full"))
+    for _ in range(9):
+        await site.pass_time(0.01, site.hosts)
+    assert site.are_stored()
+
+
 async def test_a_fenced_write_is_tried_nowhere_else(site_of):
     await (site := site_of(6)).offer(1)
     site.hosts[0].answer(StoreError("no", "fenced"))

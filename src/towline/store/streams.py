@@ -83,6 +83,7 @@ class Streams:
         self._paces: dict[Server, _Pace] = {}
         self._left_at_s: dict[Server, float] = {}  # the slow ones, which come after all others
         self._avoided_until_s: dict[Server, float] = {}
+        self._nearly_full: set[Server] = set()  # these get one block at a time
         self._timer: asyncio.TimerHandle | None = None
 
     async def store(self, chunks: Chunks) -> None:
@@ -145,7 +146,8 @@ class Streams:
     def _take_for(self, server: Server) -> list[_Block]:
         pace, taken = self._paces.get(server), list[_Block]()
         room_bytes = max(_LEAST_BYTES, pace.bytes_s * _REQUEST_S if pace else 0)
-        for block in [block for block in self._waiting if self._may_take(server, block)][:MAX_REQUEST_MESSAGES]:
+        most = 1 if server in self._nearly_full else MAX_REQUEST_MESSAGES
+        for block in [block for block in self._waiting if self._may_take(server, block)][:most]:
             if taken and block.size_bytes > room_bytes:
                 break
             room_bytes -= block.size_bytes
@@ -206,14 +208,17 @@ class Streams:
         is_broken = task.cancelled() or task.exception() is not None
         error = StoreError("the write was broken off") if is_broken else task.result()
         refusal = error if error and not is_broken and error.code in ("unreachable", "full") else None
+        may_take_less = bool(refusal and refusal.code == "full" and len(request.blocks) > 1)
         for block in [block for block in request.blocks if not block.stored.done()]:
             block.sent_to.remove(request.server)
             if refusal:
-                block.refusals[request.server] = refusal
+                block.refusals |= {} if may_take_less else {request.server: refusal}
             elif error:
                 block.stored.set_exception(StoreError(str(error), error.code))
             else:
                 block.stored.set_result(None)
+        if may_take_less:
+            self._nearly_full.add(request.server)
         if refusal:
             self._avoided_until_s[request.server] = now_s() + _AVOIDED_S
             self._put_back(request.blocks)
