@@ -12,7 +12,7 @@ from towline.scheduler import Scheduler, instructions
 from towline.sim import simulate as simulator
 from towline.sim.limit import limit_of
 from towline.sim.model.costs import Costs
-from towline.sim.model.flows import Flow, Pipe, share_by_urgency, share_fairly
+from towline.sim.model.flows import Flow, Pipe, Rank, share_by_rank, share_fairly
 from towline.sim.simulate import simulate
 from towline.sim.trace import load_trace
 
@@ -120,8 +120,8 @@ def test_a_rival_splits_an_ensemble_by_the_sites_room(policy):
 def test_the_more_urgent_flow_goes_first_and_then_the_older_but_not_perfectly():
     pipe = Pipe(100)
     urgencies = [Urgency.PERIODIC, Urgency.RESTART, Urgency.RESTART, Urgency.RESCUE]
-    flows = [Flow({pipe: 1}, 1, most_bytes_s=40, urgency=urgency) for urgency in urgencies]
-    share_by_urgency(flows, leak=0.1)
+    flows = [Flow({pipe: 1}, 1, most_bytes_s=40, rank=Rank(urgency)) for urgency in urgencies]
+    share_by_rank(flows, leak=0.1)
     assert [flow.bytes_s for flow in flows] == pytest.approx([10, 40, 10, 40])
 
 

@@ -46,6 +46,9 @@ class Summary(msgspec.Struct):
     lost_s: dict[str, float]  # by cause, for the mean member that completed
     last_lost_s: dict[str, float]  # and for the last of them
     needless_waits_s: dict[str, float]  # for a link, a store or slots that stood idle, summed over the members
+    cuts: int
+    moves: int
+    announced_kills: int  # times that a pilot's wall limit or notice ran out on a member that was not yet saved
     limit_s: float | None = None
     attainable_s: float | None = None
 
@@ -140,6 +143,9 @@ def _summary(world: World, driver: Driver) -> Summary:
         lost_s=_mean_lost_s(completed),
         last_lost_s=_mean_lost_s(completed[-math.ceil(LAST_SHARE * len(completed)) :]),
         needless_waits_s=driver.watch.needless_waits_s,
+        cuts=sum(job.cuts_taken for job in jobs),
+        moves=sum(len(job.interruptions) for job in jobs),
+        announced_kills=sum(job.announced_kills for job in jobs),
     )
 
 

@@ -109,6 +109,12 @@ class Site(Part, kw_only=True):
     memory_per_node_bytes: Positive | None = None
     store_hosts: Count | None = None
     gateway_hosts: Count | None = None
+    store_hosts_bytes_s: list[Positive] = []
+    transfer_bytes_s: Positive | None = None
+    rank_start_s: Amount | None = None
+    rank_restore_s: Amount | None = None
+    rank_cut_s: Amount = 0.0
+    refuses_requests: bool = False
     exchange_us: Amount | None = None
     network_spans_pilots: bool = True
     nodes_bypass_store_hosts: bool = True
@@ -198,6 +204,7 @@ class InitialPilot(Part, kw_only=True):
     start_s: Amount = 0.0
     end_s: Amount
     outlives_kill_s: Amount = 0.0
+    hides_end: bool = False
 
 
 class Member(Part, kw_only=True):
@@ -295,6 +302,7 @@ class Trace(Part, kw_only=True):
     seed: int = 0
     horizon_s: Positive
     tell_bandwidths: bool = False  # a new deployment states none
+    idle_pilot_s: Amount | None = None
     sites: Annotated[list[Site], msgspec.Meta(min_length=1, max_length=256)]
     links: list[Link] = []
     members: list[Member] = []
@@ -339,7 +347,9 @@ class Trace(Part, kw_only=True):
         return Timing(
             lease_s=lease_s,
             patience_s=min(default.patience_s, max(2 * lease_s, life_s / 4)),
-            idle_pilot_s=min(default.idle_pilot_s, max(5.0, life_s / 4)),
+            idle_pilot_s=min(default.idle_pilot_s, max(5.0, life_s / 4))
+            if self.idle_pilot_s is None
+            else self.idle_pilot_s,
             orphan_s=min(default.orphan_s, max(60.0, 4 * life_s)),
         )
 

@@ -1,17 +1,34 @@
-"""Transfers that share links, uplinks and storage: the most urgent first, and among equals the oldest."""
+"""Transfers that share links, uplinks and storage, in the order that they were given. Those of equal rank share alike."""
 
+import itertools
 import math
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from towline.protocol.transfers import Urgency
+from towline.protocol.transfers import Priority, Urgency
 from towline.sim.model.clock import Clock, Timer
+
+SERVED_SHARE = 0.25  # of the rate that it could have alone. A transfer with less is waiting for its turn
+QUIET_REPORTS = 3  # while no rate changes, so many reports are left out at least, since they would tell nothing new
 
 
 @dataclass(eq=False, slots=True)
 class Pipe:
     bytes_s: float
     carried_bytes: float = 0.0
+
+
+@dataclass(frozen=True, slots=True)
+class Rank:
+    """A transfer's place in the stores' order."""
+
+    urgency: Urgency
+    due_s: float = math.inf
+    worth_s: float = 0.0
+
+    @classmethod
+    def of(cls, urgency: Urgency, priority: Priority, now_s: float) -> "Rank":
+        return cls(urgency, math.inf if priority.due_in_s is None else now_s + priority.due_in_s, priority.worth_s)
 
 
 @dataclass(eq=False, slots=True)
@@ -21,8 +38,18 @@ class Flow:
     most_bytes_s: float = math.inf
     on_done: Callable[[], None] | None = None
     on_rate: Callable[[], None] | None = None
-    urgency: Urgency | None = None  # None: the messages of a job that spans sites
+    rank: Rank | None = None  # None: the messages of a job that spans sites
+    is_write: bool = False  # writes of equal rank share a store, where other transfers go by their age
+    on_progress: Callable[["Flow"], None] | None = None
     bytes_s: float = 0.0
+
+    @property
+    def lone_bytes_s(self) -> float:
+        return min(self.most_bytes_s, *(pipe.bytes_s / share for pipe, share in self.pipes.items()))
+
+    @property
+    def is_served(self) -> bool:
+        return self.bytes_s >= SERVED_SHARE * self.lone_bytes_s
 
     @property
     def is_done(self) -> bool:
@@ -30,8 +57,9 @@ class Flow:
 
 
 class Flows:
-    def __init__(self, clock: Clock, leak: float) -> None:
-        self._clock, self._leak = clock, leak
+    def __init__(self, clock: Clock, leak: float, report_s: float) -> None:
+        self._clock, self._leak, self._report_s = clock, leak, report_s
+        self._report, self._report_at_s = Timer(), math.inf
         self.active: dict[Flow, None] = {}
         self._settled_s = self.changed_s = 0.0
         self._timer = Timer()
@@ -48,7 +76,7 @@ class Flows:
             del self.active[flow]
 
     def reshare(self) -> None:
-        """Rates are worked out again before time moves on. Call it when a bandwidth or an urgency changes."""
+        """Rates are worked out again before time moves on. Call it when a bandwidth or a rank changes."""
         self.settle()
         if not self._stale:
             self._stale = True
@@ -71,7 +99,9 @@ class Flows:
         for flow in done:
             del self.active[flow]
         before = {flow: flow.bytes_s for flow in self.active if flow.on_rate}
-        share_by_urgency(list(self.active), self._leak)
+        share_by_rank(list(self.active), self._leak, self._clock.now_s)
+        if any(flow.on_progress for flow in self.active):
+            self._report_after(self._report_s)
         next_s = min((flow.left_bytes / flow.bytes_s for flow in self.active if flow.bytes_s), default=math.inf)
         if next_s < math.inf:
             self._timer = self._clock.after(next_s, self._update)
@@ -82,12 +112,52 @@ class Flows:
             if flow.on_done:
                 flow.on_done()
 
+    def _report_after(self, wait_s: float) -> None:
+        if self._clock.now_s + wait_s < self._report_at_s:
+            self._report.cancel()
+            self._report, self._report_at_s = self._clock.after(wait_s, self._tell_progress), self._clock.now_s + wait_s
 
-def share_by_urgency(flows: list[Flow], leak: float) -> None:
-    """No priority is perfect: the share `leak` of each pipe is kept for the flow that is last in line there."""
-    messages = [flow for flow in flows if flow.urgency is None]
-    transfers = sorted((flow for flow in flows if flow.urgency is not None), key=lambda flow: flow.urgency or 0)
-    last = {pipe: flow for flow in transfers for pipe in flow.pipes}
+    def _tell_progress(self) -> None:
+        self.settle()
+        self._report_at_s = soonest_s = math.inf
+        for flow in self.active:
+            if flow.on_progress:
+                flow.on_progress(flow)
+                soonest_s = min(soonest_s, flow.left_bytes / flow.bytes_s if flow.bytes_s else math.inf)
+        self._report_after(max(QUIET_REPORTS * self._report_s, soonest_s / QUIET_REPORTS))
+
+
+def _given_up(rescues: list[tuple[Flow, Rank]], now_s: float) -> set[Flow]:
+    """Where a store cannot serve all rescues in time, it leaves those with the least at stake for each byte to the last."""
+    kept: dict[Pipe, dict[Flow, float]] = {}
+    given_up = set()
+    for flow, rank in sorted(rescues, key=lambda each: each[1].due_s):
+        pipe = min(flow.pipes, key=lambda pipe: pipe.bytes_s)
+        line = kept.setdefault(pipe, {})
+        line[flow] = rank.worth_s / max(flow.left_bytes, 1.0)
+        while line and sum(each.left_bytes for each in line) > pipe.bytes_s * (rank.due_s - now_s):
+            given_up.add(cheapest := min(line, key=line.__getitem__))
+            del line[cheapest]
+    return given_up
+
+
+def _in_turns(flows: list[Flow], now_s: float) -> list[list[Flow]]:
+    """The transfers in the order in which they are served. Those of one turn share."""
+    ranked = [(flow, flow.rank) for flow in flows if flow.rank]
+    rescues = [(flow, rank) for flow, rank in ranked if rank.urgency == Urgency.RESCUE and rank.due_s < math.inf]
+    late = _given_up(rescues, now_s) if len(rescues) > 1 else set()
+    places = {
+        flow: (rank.urgency, flow in late, -rank.worth_s if flow in late else rank.due_s, -1 if flow.is_write else age)
+        for age, (flow, rank) in enumerate(ranked)
+    }
+    return [list(turn) for _, turn in itertools.groupby(sorted(places, key=places.__getitem__), places.__getitem__)]
+
+
+def share_by_rank(flows: list[Flow], leak: float, now_s: float = 0.0) -> None:
+    """No priority is perfect: the share `leak` of each pipe is kept for the turn that is last in line there."""
+    messages, turns = [flow for flow in flows if flow.rank is None], _in_turns(flows, now_s)
+    transfers = [flow for turn in turns for flow in turn]
+    last = {pipe: turn for turn in turns for flow in turn for pipe in flow.pipes}
     spare = {pipe: pipe.bytes_s * (1 - leak * (pipe in last)) for flow in flows for pipe in flow.pipes}
 
     def speed_up(flow: Flow) -> None:
@@ -102,11 +172,13 @@ def share_by_urgency(flows: list[Flow], leak: float) -> None:
     for flow in flows:
         flow.bytes_s = 0.0
     share_fairly(messages, spare)
-    for flow in transfers:
-        for pipe in flow.pipes:
-            if last[pipe] is flow:
-                spare[pipe] += leak * pipe.bytes_s
-        speed_up(flow)
+    for turn in turns:
+        for pipe in {pipe: None for flow in turn for pipe in flow.pipes if last[pipe] is turn}:
+            spare[pipe] += leak * pipe.bytes_s
+        if len(turn) == 1:
+            speed_up(turn[0])
+        else:
+            share_fairly(turn, spare)
     share_fairly(messages, spare)  # what the last could not use
     for flow in transfers:
         speed_up(flow)

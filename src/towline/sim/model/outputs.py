@@ -4,7 +4,7 @@ from collections.abc import Callable
 from functools import partial
 
 from towline.protocol.transfers import Urgency
-from towline.sim.model.flows import Flow
+from towline.sim.model.flows import Flow, Rank
 from towline.sim.model.members import Cut, Job
 from towline.sim.model.world import World
 
@@ -32,7 +32,7 @@ class Outputs:
             world.clock.after(world.costs.finish_s, world.send, [home], counted)
 
         if target and job.member.output_bytes:
-            world.transfer(home, target, job.last_output_bytes(target), Urgency.RESTART, copied)
+            world.transfer(home, target, job.last_output_bytes(target), Rank(Urgency.RESTART), copied)
         else:
             copied()
 
@@ -52,12 +52,12 @@ class Outputs:
             write()
         else:
             source = max(cut.whole_at, key=lambda each: world.wan[each, site].bytes_s)
-            world.transfer(source, site, job.output_missing_at(site, cut.progress_s), Urgency.PERIODIC, write)
+            world.transfer(source, site, job.output_missing_at(site, cut.progress_s), Rank(Urgency.PERIODIC), write)
 
     def _write(self, job: Job, site: str, progress_s: float) -> None:
         """A store host reads the chunks and writes the files."""
-        pipes, done = dict.fromkeys(self._world.served(site), 2.0), partial(self._delivered, job, progress_s)
-        self._world.flows.add(Flow(pipes, job.undelivered_bytes(progress_s), on_done=done, urgency=Urgency.PERIODIC))
+        pipes, done = dict.fromkeys(self._world.served(site, "out"), 2.0), partial(self._delivered, job, progress_s)
+        self._world.flows.add(Flow(pipes, job.undelivered_bytes(progress_s), on_done=done, rank=Rank(Urgency.PERIODIC)))
 
     def _delivered(self, job: Job, progress_s: float) -> None:
         self._delivering.remove(job)

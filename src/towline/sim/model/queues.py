@@ -5,6 +5,8 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Literal
 
+from msgspec.structs import replace
+
 from towline.protocol.base import Endpoint
 from towline.protocol.site import NodeInfo, PilotNews
 from towline.protocol.timeline import PilotSpan
@@ -61,7 +63,7 @@ class Queues:
         luck = site.luck(self._world.seed, self.requests[name], nodes, self._clock.now_s)
         self.requests[name] += 1
         pilot = self._add(Pilot(pilot_id, site, nodes, wall_s, luck, self._clock.now_s))
-        is_over = len(self.live[name]) > site.max_pilots_queued_or_running
+        is_over = site.refuses_requests or len(self.live[name]) > site.max_pilots_queued_or_running
         if is_over or self._queued[name] > (site.max_pilots_queued or math.inf) or self._world.has("queue_down", name):
             self.end(pilot, "refused")
         else:
@@ -77,7 +79,13 @@ class Queues:
     def _start_initial(self, index: int, initial: InitialPilot) -> None:
         site = self._world.sites[initial.site]
         luck = site.luck(self._world.seed, f"initial {index}", initial.nodes)
-        wall_s = initial.end_s - initial.start_s
+        wall_s: float | None = initial.end_s - initial.start_s
+        if initial.hides_end:
+            warned_after_s = max(initial.end_s - initial.start_s - site.preemption.notice_s, 0.0)
+            wall_s, luck = (
+                None,
+                replace(luck, warned=True, preempted_after_s=min(luck.preempted_after_s, warned_after_s)),
+            )
         pilot = self._add(Pilot(f"initial-{index}", site, initial.nodes, wall_s, luck, self._clock.now_s))
         self._start(pilot, 0.0)
 

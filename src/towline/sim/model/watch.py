@@ -53,7 +53,7 @@ class Watch:
         warned = {run for pilot in pilots if pilot.span and pilot.span.warned_s is not None for run in pilot.on_change}
         for job in live:
             if run := job.run:
-                if run.over or run not in warned:
+                if run.over or run not in warned or not job.next_shares:  # with nowhere to go, it may as well run on
                     continue
                 next_s = min([math.inf, *job.boundaries_s[run.leg : run.leg + 1]]) - run.progress_s + run.progress_at_s
                 needs_image = next_s > min(pilot.ends_s for pilot in run.pilots)  # else a boundary comes in time
