@@ -4,6 +4,7 @@ python -m benchmarks.timetable [eighth] [full] [--seeds 5] [--hosts-speed 1] [--
 
 Pilots last 3 to 10 minutes, each is followed by another 15 s after its end, and a tenth of them are to spare. Every end
 is known ahead or has 40 s of notice. Requests are refused, so the scheduler never knows of a successor.
+At full size the leader is killed in the minute in which 80 pilots end.
 """
 
 import argparse
@@ -79,6 +80,7 @@ def timetable(size, seed, hosts_speed=1.0):
         "run_s": WORK_S,
         "requested_s": ESTIMATE_S,
         "state_bytes_per_rank": IMAGE_BYTES / (NODES * SLOTS),
+        "resident_bytes_per_rank": 12e6,
         "step_ms": 1000 * WORK_S / 480,
         "sent_bytes_per_rank_step": 1e3,
     }
@@ -87,6 +89,7 @@ def timetable(size, seed, hosts_speed=1.0):
         "seed": seed,
         "horizon_s": HORIZON_S,
         "idle_pilot_s": 3600,
+        "faults": [{"kind": "coordinator_crash", "at_s": sum(STORM_S) / 2 - 20, "duration_s": 3}] * (size == "full"),
         "initial_pilots": [pilot for name in SITES for pilot in _pilots(name, pilots, luck)],
         "sites": [
             _site(name, pilots, [hosts_speed * luck.uniform(*HOST_BYTES_S) for _ in range(hosts)]) for name in SITES

@@ -199,11 +199,19 @@ def test_members_that_can_only_run_one_at_a_time_take_no_turns():
     assert not any(job.interruptions for job in outcome.members)
 
 
-def test_members_share_the_bad_luck_of_a_risky_site():
-    risky = site("risky", 2, preemption={"per_pilot_hour": 3, "notice_s": 60})
+def _lost_beside_a_risky_site_s(notice_s):
+    risky = site("risky", 2, preemption={"per_pilot_hour": 3, "notice_s": notice_s})
     outcome = simulate(trace([site("safe", 2), risky], [member(i, 4, 20 * HOUR_S) for i in range(4)]))
-    ends_s = sorted(job.ended_s - 20 * HOUR_S for job in outcome.members)
-    assert ends_s[0] > ends_s[-1] / 2  # a member that stayed at the safe site would lose next to nothing
+    return sorted(job.ended_s - 20 * HOUR_S for job in outcome.members)
+
+
+def test_members_share_the_bad_luck_of_a_risky_site():
+    lost_s = _lost_beside_a_risky_site_s(notice_s=8)
+    assert lost_s[0] > lost_s[-1] / 2  # a member that stayed at the safe site would lose next to nothing
+
+
+def test_a_notice_that_outlasts_the_wait_for_another_pilot_is_spent_running():
+    assert _lost_beside_a_risky_site_s(notice_s=60)[-1] < 500  # stopping at each notice loses about 700 s
 
 
 def test_no_job_makes_way_while_its_checkpoint_could_not_count():

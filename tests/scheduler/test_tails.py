@@ -46,16 +46,6 @@ def test_a_burst_of_losses_does_not_wipe_out_the_calm_hours_before_it():
     assert rate.per_s * HOUR_S == pytest.approx(3, rel=0.05)
 
 
-@pytest.mark.parametrize(("notice_s", "urgency"), [(120, Urgency.RESTART), (15, Urgency.RESCUE)])
-def test_a_cut_under_notice_stalls_a_copy_only_if_it_must(notice_s, urgency):
-    bench = running("12")
-    bench.scheduler.state.sites["a"].storage.bandwidth.resume(1e9)
-    store_cuts(bench, 500)
-    assert only(CopyCut, lose(bench, "1"))
-    (cut,) = only(CutJob, bench.tell(bench.running("a", "2", ends_in_s=notice_s, warned=True)))
-    assert cut.stay_parked and cut.urgency == urgency
-
-
 @pytest.mark.parametrize(("ends_in_s", "urgency"), [(10 * HOUR_S, Urgency.MOVE), (150, Urgency.RESCUE)])
 def test_a_move_near_a_wall_limit_cannot_be_starved_by_copies(ends_in_s, urgency):
     bench = running("1")

@@ -43,14 +43,13 @@ def lose(bench, job):
     return bench.tell(ended("a", job, "lost")) + bench.tell(events.JobVacated(job=job))
 
 
-def test_an_uplink_carries_one_restart_at_a_time():
+def test_a_restart_that_waits_for_the_uplink_says_so():
     bench = slow_links("12")
     store_cuts(bench, 1000)
-    (first,) = only(CopyCut, lose(bench, "1") + lose(bench, "2"))
-    assert (first.job, first.urgency) == ("1", Urgency.RESTART)
+    copies = only(CopyCut, lose(bench, "1") + lose(bench, "2"))
+    assert [(each.job, each.urgency) for each in copies] == [("1", Urgency.RESTART), ("2", Urgency.RESTART)]
+    assert bench.scheduler.reason("1") == "waiting for its checkpoint to reach a second site"
     assert bench.scheduler.reason("2") == "waiting for its turn on the link out of a"
-    (second,) = only(CopyCut, bench.tell(events.CutCommitted(job="1", cut=first.cut, sites=first.copy_to[:2])))
-    assert second.job == "2"
 
 
 def test_a_copy_goes_on_while_only_its_sources_agent_is_away_and_is_waited_for_once_the_store_goes_too():
@@ -87,16 +86,12 @@ def test_a_cut_at_a_site_that_only_hosts_a_store_outlasts_a_restart_of_either_st
         assert only(CopyCut, bench.tell(events.StorageChanged(site=name)))
 
 
-def test_a_restart_pauses_a_periodic_copy_which_goes_on_afterwards():
+def test_a_restart_goes_ahead_of_a_periodic_copy_which_keeps_its_place():
     bench = slow_links("12")
     (periodic,) = only(CopyCut, store_cuts(bench, 1.2 * HOUR_S))
-    assert periodic.urgency == Urgency.PERIODIC
-    other = "2" if periodic.job == "1" else "1"
-    orders = lose(bench, other)
-    assert [order.job for order in only(CancelCopy, orders)] == [periodic.job]
+    orders = lose(bench, "2" if periodic.job == "1" else "1")
     (restart,) = only(CopyCut, orders)
-    orders = bench.tell(events.CutCommitted(job=other, cut=restart.cut, sites=restart.copy_to[:2]))
-    assert [(order.job, order.urgency) for order in only(CopyCut, orders)] == [(periodic.job, Urgency.PERIODIC)]
+    assert (periodic.urgency, restart.urgency) == (Urgency.PERIODIC, Urgency.RESTART) and not only(CancelCopy, orders)
 
 
 @pytest.mark.parametrize("older_is_answered", [False, True])
@@ -211,16 +206,13 @@ def test_no_more_work_stays_at_one_site_than_the_user_allows(most_s, expected_s,
 
 
 def test_bandwidth_is_what_overlapping_transfers_prove_together():
-    bandwidth = Bandwidth(samples_kept=4)
+    bandwidth = Bandwidth()
     for _ in range(3):
-        bandwidth.note(0, 30, 10 * GB)
+        bandwidth.finished(0, 30, 10 * GB)
     assert bandwidth.bytes_s == GB
-    bandwidth.note(100, 200, GB, is_full=False)
-    bandwidth.note(300, 400, 1000)
+    bandwidth.finished(100, 200, GB)
+    bandwidth.finished(300, 400, 1000)
     assert bandwidth.bytes_s == GB, "neither light load nor a tiny transfer lowers it"
-    for start_s in range(1000, 5000, 1000):
-        bandwidth.note(start_s, start_s + 100, 10 * GB)
-    assert bandwidth.bytes_s == GB / 10
 
 
 def busy_ensemble(uplink_bytes_s=2e8, storage_bytes_s=2e9):

@@ -118,10 +118,10 @@ def test_a_rival_splits_an_ensemble_by_the_sites_room(policy):
 
 
 def test_the_more_urgent_flow_goes_first_and_then_the_older_but_not_perfectly():
-    pipe = Pipe(100)
+    pipe = Pipe(100, leak=0.1)
     urgencies = [Urgency.PERIODIC, Urgency.RESTART, Urgency.RESTART, Urgency.RESCUE]
     flows = [Flow({pipe: 1}, 1, most_bytes_s=40, rank=Rank(urgency)) for urgency in urgencies]
-    share_by_rank(flows, leak=0.1)
+    share_by_rank(flows)
     assert [flow.bytes_s for flow in flows] == pytest.approx([10, 40, 10, 40])
 
 

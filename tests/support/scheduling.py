@@ -57,10 +57,7 @@ def check_books(state):
         cuts = [cut for job in state.jobs.values() for cut in [*job.cuts.copying, job.cuts.writing] if cut]
         assert site.storage.writes.keys() | site.storage.incoming.keys() <= set(cuts)
         for link in site.links.values():
-            assert abs(link.urgent_bytes - sum(cut.booked_bytes.get(link, 0) for cut in cuts)) < 1e3
-            assert link.periodic_copies == {
-                cut: cut.link_bytes[link] for cut in cuts if cut.is_periodic and link in cut.link_bytes
-            }
+            assert link.copies.keys() == {cut for cut in cuts if link in cut.links}
 
 
 def site(**settings):

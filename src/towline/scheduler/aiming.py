@@ -8,7 +8,7 @@ from collections import Counter
 from collections.abc import Collection
 
 from towline.scheduler import costs
-from towline.scheduler.jobs import Job
+from towline.scheduler.jobs import Gang, Job
 from towline.scheduler.sites import SHORT_S, Site
 from towline.scheduler.spanning import must_span
 from towline.scheduler.state import State
@@ -34,7 +34,7 @@ def holders(job: Job) -> list[Site]:
     cuts = job.cuts
     if last := cuts.last:
         return last.copy_to[:2]
-    if job.phase == "running" or cuts.held:
+    if job.phase == "running" or cuts.queued:
         return []
     return cuts.copying[-1].copy_to[:2] if cuts.copying else cuts.checkpoint_sites
 
@@ -60,6 +60,18 @@ def _has_room_for(job: Job, home: Site) -> bool:
     return home.slot_limit - taken_slots >= job.slots
 
 
+def are_slots_coming(state: State, job: Job, gang: Gang, within_s: float) -> bool:
+    """Whether a pilot can be counted on to start for the job, if it left its gang now."""
+    return state.has_blocked_request(gang.main_site) or any(
+        site.waits.typical_s < within_s + SHORT_S
+        and site.grants_requests
+        and not site.problem
+        and (site is gang.main_site or site.running_slots + job.slots <= site.slot_limit)
+        for site in job.per_node
+        if job.can_use(site)
+    )
+
+
 def worse_than_waiting(state: State, job: Job, wanted_back: Counter[Site]) -> list[Site]:
     """Sites to avoid, because the job's state would cross a link a second time: to restore there, or to move back."""
     home = job.stay.site
@@ -68,10 +80,10 @@ def worse_than_waiting(state: State, job: Job, wanted_back: Counter[Site]) -> li
     if job.needs_only_slots and state.now_s > job.wait.ready_s + state.timing.home_wait_s:
         return []  # it has waited long enough, whatever is expected of its own site
     is_quick = home.waits.typical_s < costs.usual_move_s(job) and state.now_s >= home.retry_at_s
-    is_coming = (home.on_demand or is_quick) and _has_room_for(job, home)
+    is_coming = (home.on_demand or is_quick) and not home.is_refusing and _has_room_for(job, home)
     is_waiting_anyway = home.on_demand and bool(job.cuts.stored)
     is_due = is_coming or is_waiting_anyway or home.free_slots >= job.slots or state.has_blocked_request(home)
-    if not is_due or costs.copy_s(job, home) < SHORT_S or not ((fresh := is_fresh(state, job)) or job.cuts.held):
+    if not is_due or costs.copy_s(job, home) < SHORT_S or not ((fresh := is_fresh(state, job)) or job.cuts.queued):
         return []
     slack_share, held_at = costs.slack_share(job, state.now_s), holders(job)
     own = costs.site_overhead(job, home) + home.on_demand * slack_share

@@ -17,7 +17,10 @@ MOST_CROSSINGS = 16  # the most times that one exchange is taken to cross betwee
 SLOWEST_LINK_BYTES_S = 1e7
 STORING_SLOWS_BY = 0.1  # hashing and sending an image takes cores from the ranks
 LATENCY_S = 0.25  # the fixed time of a store or a copy, however small
-SPARE_LIFE = 0.02  # at most this share of a pilot's life is set aside for a change of leader
+SPARE_LIFE = 0.01  # this share of a pilot's life is set aside for a change of leader
+SPARE_NOTICE = 0.15  # and this share of a notice
+LEAST_SPARE_S = 5.0  # or so long, unless pilots live for only a few minutes
+UNPROVEN_SHARE = 1 / 30  # of the first guess at a site's crashes, that is enough to hurry a whole ensemble's cuts
 LONGEST_INTERVAL_S = 3600.0
 STORES_PER_INTERVAL = 2  # the interval between cuts is at least this many times as long as storing one takes
 SLACK_SHARE = 0.1  # the share of its time that a job with time in hand may lose to save slots or money
@@ -45,7 +48,8 @@ def ideal_store_s(job: Job, sites: dict[Site, int]) -> float:
 
 def store_s(job: Job, sites: dict[Site, int]) -> float:
     """From asking for a cut until it is stored."""
-    return (job.cut_costs.pause_s or GUESSED_PAUSE_S) + max(job.cut_costs.store_s or 0.0, ideal_store_s(job, sites))
+    known = job.image_costs if job.cut_costs is job.measured.image else job.cut_costs
+    return (known.pause_s or GUESSED_PAUSE_S) + max(known.store_s or 0.0, ideal_store_s(job, sites))
 
 
 def outflow_bytes_s(site: Site) -> float:
@@ -136,13 +140,17 @@ def late_after_s(job: Job, timing: Timing) -> float:
 def usual_margin_s(job: Job, gang: Gang, timing: Timing) -> float:
     if job.measured.margin_s is None:
         job.measured.margin_s = margin_s(job, gang.sites, timing)
+        if job.is_warned:
+            spare_s = max(SPARE_NOTICE * max(site.config.notice_s for site in gang.sites), LEAST_SPARE_S)
+            job.measured.margin_s = max(2 * store_s(job, gang.sites), LEAST_SPARE_S) + spare_s
     return job.measured.margin_s
 
 
 def margin_s(job: Job, sites: dict[Site, int], timing: Timing) -> float:
     """How long before a deadline the last cut must begin. It allows for a slow store and a change of leader."""
     life_s = min(site.life_s for site in sites)
-    return min(2 * store_s(job, sites) + min(timing.departure_margin_s, SPARE_LIFE * life_s), 0.4 * life_s)
+    spare_s = max(SPARE_LIFE * life_s, min(LEAST_SPARE_S, 2 * SPARE_LIFE * life_s))
+    return min(2 * store_s(job, sites) + min(timing.departure_margin_s, spare_s), 0.4 * life_s)
 
 
 def least_life_s(job: Job, site: Site, timing: Timing, wants_fresh: bool = True) -> float:
@@ -232,7 +240,7 @@ def best_interval_s(job: Job, gang: Gang) -> float:
 
 def _interval_s(job: Job, sites: dict[Site, int], surprises_per_s: float) -> float:
     one_store_s = store_s(job, sites)
-    cost_s = (job.cut_costs.pause_s or GUESSED_PAUSE_S) + STORING_SLOWS_BY * one_store_s
+    cost_s = (job.cut_costs.pause_s or job.image_costs.pause_s or GUESSED_PAUSE_S) + STORING_SLOWS_BY * one_store_s
     youngs_s = math.sqrt(2 * cost_s / surprises_per_s)
     return max(min(youngs_s, LONGEST_INTERVAL_S), STORES_PER_INTERVAL * one_store_s)
 
@@ -247,7 +255,9 @@ def careful_interval_s(job: Job, gang: Gang, now_s: float) -> float:
     if left_s == math.inf:
         return usual_s
     surprises_s = sum(pilot.site.surprises.per_s for pilot in gang.pilots)
-    worst_s = min(len(job.user.jobs) * surprises_s, surprises_s + WORST_LUCK / max(left_s, 1.0))
+    is_proven = any(site.surprises.has_happened or site.config.preemptions_per_pilot_hour for site in gang.sites)
+    siblings = max(len(job.user.jobs) * (1 if is_proven else UNPROVEN_SHARE), 1)
+    worst_s = min(siblings * surprises_s, surprises_s + WORST_LUCK / max(left_s, 1.0))
     return min(usual_s, max(_interval_s(job, gang.sites, worst_s), SLACK_AT_RISK * job.slack_s(now_s)))
 
 
@@ -300,7 +310,7 @@ def slack_share(job: Job, now_s: float) -> float:
 
 def fetch_s(job: Job, sites: dict[Site, int]) -> float:
     """The extra time that a restore takes at sites which do not hold the checkpoint."""
-    if job.gang:
+    if job.gang or (job.cuts.copying and job.cuts.copying[-1].is_queued):
         return 0.0  # the copy will be sent to wherever it goes
     holders = job.cuts.copying[-1].copy_to[:2] if job.cuts.copying else job.cuts.checkpoint_sites
     if not holders:

@@ -70,7 +70,7 @@ def _is_overloaded(job: Job, site: Site, count: int) -> bool:
     losses_per_s = max(site.losses.least_per_s, (site.config.preemptions_per_pilot_hour or 0.0) / 3600)
     bytes_s = count * job.state_bytes * (costs.pilots_per_gang(job, site) * losses_per_s + 1 / site.life_s)
     storage_bytes_s = max(site.storage.bytes_s, site.storage.bandwidth.least_bytes_s)
-    outflow_bytes_s = max(costs.outflow_bytes_s(site), site.outflow.bytes_s or math.inf)
+    outflow_bytes_s = max(costs.outflow_bytes_s(site), site.outflow.least_bytes_s or math.inf)
     return bytes_s > OVERLOAD * min(storage_bytes_s / PASSES_PER_STAY, outflow_bytes_s)
 
 

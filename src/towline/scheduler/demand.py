@@ -134,9 +134,9 @@ class Demand:
             if self._state.uncounted_since_s < math.inf and not job.gang and job.cuts.held:
                 need.least_life_s = min(need.least_life_s, uncounted.least_life_s(job, site))
                 need.takes_fresh = True
-            if job.cuts.held and need.least_life_s == math.inf and costs.is_dear(job, self._state.timing):
+            if job.cuts.queued and need.least_life_s == math.inf and costs.is_dear(job, self._state.timing):
                 need.least_life_s = costs.least_life_s(job, site, self._state.timing)
-            if (shape, site) not in self._measured and not job.gang and not job.cuts.held:
+            if (shape, site) not in self._measured and not job.gang and not job.cuts.queued:
                 self._measured.add((shape, site))
                 need.least_life_s = min(need.least_life_s, costs.least_life_s(job, site, self._state.timing))
                 missing = min(site_ranks, room[site]) - Room(self._state, job).ranks_at(site)

@@ -13,10 +13,11 @@ RATE_MEMORY_S = 86400.0
 TELLING_S = 2.0  # a shorter transfer shows latency, not bandwidth
 TELLING_BYTES = 64 << 20  # a smaller transfer that took long was held up by something else
 TRANSFERS_KEPT = 48
-LARGEST_GAIN = 1.5  # the factor by which one transfer may raise a settled estimate
+LARGEST_GAIN = 1.5  # the factor by which one finished transfer may raise the best rate of a settled estimate
 SETTLED_AFTER = 12  # transfers
-CONFIRMED_AFTER = 6  # transfers under full load, without a gain
-PROBE_FOR, PROBE_EVERY = 24, 500  # transfers
+CONFIRMED_AFTER = 2  # samples under full load, without a gain
+LARGEST_WEIGHT = 0.5  # of one sample
+LEAST_SHARE = 0.01  # of the best rate, below which an estimate does not fall
 
 
 def blend(old: float | None, new: float) -> float:
@@ -27,59 +28,73 @@ def blend(old: float | None, new: float) -> float:
 
 
 class Bandwidth:
-    """A bandwidth, estimated from finished transfers: the best rate over a period that wholly contains some of them.
+    """A bandwidth. It follows the rate of the transfers under way, down as fast as up.
 
-    Each sample is a lower bound, so the best of the recent ones is taken. Only one taken under full load displaces a
-    better one.
+    Finished transfers can only raise it. They show what it is where none lasts long enough to be reported.
     """
 
-    def __init__(self, samples_kept: int) -> None:
+    def __init__(self) -> None:
         self.bytes_s = 0.0  # zero until a transfer has been long enough to show a bandwidth
-        self.least_bytes_s = 0.0  # the best rate of any transfer, however short
+        self.least_bytes_s = 0.0  # the best rate that it has shown, however briefly
         self._transfers: deque[tuple[float, float]] = deque(maxlen=TRANSFERS_KEPT)
-        self._samples: deque[float] = deque(maxlen=samples_kept)
-        self._told = self._since_gain = 0
+        self.believed_bytes_s = 0.0  # while it is zero. The first samples lead away from that
+        self.limited_s = -math.inf  # when nothing else last held the transfers back
+        self._followed_s = -math.inf
+        self._finished = self._full_since_gain = 0
+
+    @property
+    def was_the_limit(self) -> bool:
+        return self.limited_s > -math.inf
 
     @property
     def is_settled(self) -> bool:
-        return self._told >= SETTLED_AFTER or self.is_confirmed
+        return self._finished >= SETTLED_AFTER or self.was_the_limit
 
     @property
     def is_confirmed(self) -> bool:
-        return self._since_gain >= CONFIRMED_AFTER
+        """Whether more load has failed to raise it."""
+        return self._full_since_gain >= CONFIRMED_AFTER
 
-    @property
-    def is_probing(self) -> bool:
-        """Whether to try a higher load: for as long as that raises the estimate, and now and then afterwards."""
-        return self._since_gain % PROBE_EVERY < PROBE_FOR
+    def follow(self, now_s: float, bytes_s: float, memory_s: float, *, is_limit: bool, is_full: bool) -> None:
+        """`is_limit`: the rate is more than a lower bound. `is_full`: other transfers are waiting for their turn."""
+        weight, self._followed_s = min((now_s - self._followed_s) / memory_s, LARGEST_WEIGHT), now_s
+        bytes_s = max(bytes_s, LEAST_SHARE * self.least_bytes_s)
+        if bytes_s and (is_limit or bytes_s > (self.bytes_s or self.believed_bytes_s)):
+            before_bytes_s = self.bytes_s or max(self.believed_bytes_s, bytes_s)
+            self.bytes_s = before_bytes_s * (bytes_s / before_bytes_s) ** weight
+            self._full_since_gain = (
+                0 if bytes_s > 1.25 * max(self.least_bytes_s, before_bytes_s) else self._full_since_gain + is_full
+            )
+            self.least_bytes_s = max(self.least_bytes_s, min(self.bytes_s, bytes_s))
+            self.limited_s = now_s if is_limit else self.limited_s
 
-    def note(self, began_s: float, now_s: float, size_bytes: float, is_full: bool = True) -> bool:
-        """Returns whether the estimate has risen markedly."""
+    def finished(self, began_s: float, now_s: float, size_bytes: float, is_last: bool = True) -> None:
+        """The bandwidth is at least the best rate over a recent period that wholly contains some finished transfers.
+
+        While others are under way (not `is_last`), that may be far too low for a first estimate.
+        """
         if now_s <= began_s:
-            return False
+            return
         self._transfers.append((began_s, size_bytes))
         best_bytes_s = total_bytes = 0.0
         for since_s, each_bytes in sorted(self._transfers, reverse=True):
-            total_bytes += each_bytes
-            best_bytes_s = max(best_bytes_s, total_bytes / (now_s - since_s))
-        if self.is_settled:  # the other end may have had most of the bytes already
-            best_bytes_s = min(best_bytes_s, LARGEST_GAIN * self.bytes_s)
+            if since_s >= 2 * began_s - now_s:
+                total_bytes += each_bytes
+                best_bytes_s = max(best_bytes_s, total_bytes / (now_s - since_s))
+        if self._finished >= SETTLED_AFTER:  # the other end may have had most of the bytes already
+            best_bytes_s = min(best_bytes_s, LARGEST_GAIN * self.least_bytes_s)
         self.least_bytes_s = max(self.least_bytes_s, best_bytes_s)
-        is_telling = now_s - began_s >= TELLING_S and size_bytes >= TELLING_BYTES
-        if not (is_telling or 0 < self.bytes_s < best_bytes_s):
-            return False
-        has_gained = best_bytes_s > 1.05 * self.bytes_s
-        self._told += 1
-        self._since_gain = 0 if has_gained else self._since_gain + is_full
-        if is_full or best_bytes_s > self.bytes_s:
-            self._samples.append(best_bytes_s)
-            self.bytes_s = max(self._samples)
-        return has_gained
+        is_telling = now_s - began_s >= TELLING_S and size_bytes >= TELLING_BYTES and (is_last or self.bytes_s > 0)
+        if is_telling or 0 < self.bytes_s < best_bytes_s:
+            self.bytes_s, self._finished = max(self.bytes_s, best_bytes_s), self._finished + 1
+
+    def recover(self, weight: float) -> None:
+        if 0 < self.bytes_s < self.least_bytes_s:
+            self.bytes_s *= (self.least_bytes_s / self.bytes_s) ** min(weight, 1.0)
 
     def resume(self, bytes_s: float) -> None:
-        self._samples.append(bytes_s)
         self.bytes_s = self.least_bytes_s = bytes_s
-        self._told = SETTLED_AFTER
+        self._finished = SETTLED_AFTER
 
 
 class Waits:
@@ -92,6 +107,10 @@ class Waits:
         self.typical_s = self._guess_s
         self.long_s = 2 * self._guess_s
         self._last_s = math.inf
+
+    @property
+    def is_known(self) -> bool:
+        return bool(self._guess_s or self._started)
 
     @property
     def ripe_s(self) -> float:
@@ -154,6 +173,10 @@ class Rate:
     @property
     def per_s(self) -> float:
         return self._events / self._exposure_s
+
+    @property
+    def has_happened(self) -> bool:
+        return self._events >= 1
 
     @property
     def least_per_s(self) -> float:

@@ -19,7 +19,7 @@ from towline.scheduler.packing import described
 from towline.scheduler.sites import TCP_EXCHANGE_S, Node, Pilot, Site
 from towline.scheduler.spanning import is_regretted
 from towline.scheduler.state import State
-from towline.scheduler.transfers import Transfers, rescue
+from towline.scheduler.transfers import Transfers
 
 
 class EventHandlers:
@@ -41,6 +41,9 @@ class EventHandlers:
             state.needs_fences = state.changed = True
             for pilot in state.pilots.values():
                 self._retire_if_unfenced(pilot)
+        elif isinstance(event, events.TransferProgressed):
+            if job := state.jobs.get(event.job):
+                self._transfers.progressed(job, event)
         elif job := state.jobs.get(event.job):
             self._enter_for_job(job, event)
             job.measured.move_s = job.measured.margin_s = None
@@ -212,6 +215,7 @@ class EventHandlers:
             state.instructions.append(RefuseJob(job=event.job, reason=misfit))
             return
         user = state.users.setdefault(event.user, User(event.user, state.shares.get(event.user, 1.0)))
+        user.images.update(state.recalled_images.pop(event.user, {}))
         per_node = ranks_per_node(state.sites, event)
         holders = [state.sites[name] for name in event.checkpoint_sites if name in state.sites]
         job = state.jobs[event.job] = Job(
@@ -256,7 +260,7 @@ class EventHandlers:
         elif event.started:
             self._started(job, event.age_s)
             if event.is_being_saved:
-                rescue.inherit(state, job)
+                self._transfers.inherit(job)
 
     def _started(self, job: Job, age_s: float) -> None:
         state = self._state
@@ -346,6 +350,7 @@ class EventHandlers:
                     self._refused(site, why)
                 if not (self._retire_if_unfenced(pilot) or why):
                     site.refusals, site.retry_at_s = 0, -math.inf
+                    site.is_refusing &= not pilot.was_requested
                 if was_queued and site.node_limit:
                     self._check_node_limit(pilot)
             if news.ends_in_s is not None:
@@ -464,7 +469,11 @@ class EventHandlers:
             if gang is not job.gang:
                 state.drop_claim(job)
             elif job.cuts.are_possible:
+                is_sole_reason = not job.departure or job.departure.is_for_pilots_end
                 state.depart(job, moves.why_warned(pilot))
+                if job.departure:
+                    job.departure.is_for_pilots_end, job.stay.must_leave_s = is_sole_reason, -math.inf
+                    job.measured.margin_s, state.next_departure_s = None, state.now_s
                 moves.retire_aged_pilots(state, job)
 
     def _refused(self, site: Site, reason: str) -> None:
@@ -473,7 +482,7 @@ class EventHandlers:
             site.refusals += 1
             wait_s = doubled(state.timing.pilot_retry_s, site.refusals, state.timing.longest_pilot_retry_s)
             site.retry_at_s = state.now_s + wait_s
-        site.refusal = reason
+        site.refusal, site.is_refusing = reason, True
 
     def _pilot_ended(self, pilot: Pilot, news: PilotNews) -> None:
         state, site = self._state, pilot.site

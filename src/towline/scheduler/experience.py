@@ -13,6 +13,7 @@ import msgspec
 from towline.protocol.base import Versioned
 from towline.protocol.versions import decode_versioned
 from towline.scheduler.estimates import SAMPLES_KEPT
+from towline.scheduler.jobs import CutCosts
 from towline.scheduler.processors import Processors
 from towline.scheduler.sites import DAY_S, Site
 from towline.scheduler.state import State
@@ -21,6 +22,7 @@ from towline.scheduler.transfers import rates
 EXPERIENCE_VERSION = 1
 MAX_EXPERIENCE_BYTES = 1 << 20
 USERS_KEPT = 1000  # the heaviest
+IMAGES_KEPT = 50  # the slowest to write
 
 Amount = Annotated[float, msgspec.Meta(ge=0, le=1e18)]
 Positive = Annotated[float, msgspec.Meta(ge=1e-9, le=1e18)]
@@ -46,15 +48,31 @@ class _Site(msgspec.Struct, kw_only=True):
     node_memory_bytes: Amount = 0
 
 
+class _Image(msgspec.Struct, array_like=True):
+    user: str
+    ranks: int
+    size_bytes: Amount
+    resident_bytes: Amount
+    pause_s: Amount
+    store_s: Amount
+
+
 class _Experience(Versioned):
     sites: dict[str, _Site]
     recent_slots: dict[str, Amount]  # by user
+    images: list[_Image] = []  # a running job tells its size again only after minutes
 
 
 def summarize(state: State) -> bytes:
     heaviest = heapq.nlargest(USERS_KEPT, state.recent_slots.items(), key=lambda item: item[1])
     sites = {name: _summarize_site(site, state.now_s) for name, site in state.sites.items()}
-    return msgspec.msgpack.encode(_Experience(EXPERIENCE_VERSION, sites, dict(heaviest)))
+    images = (
+        _Image(name, ranks, each.size_bytes, each.resident_bytes, each.pause_s or 0.0, each.store_s or 0.0)
+        for name, user in state.users.items()
+        for ranks, each in user.images.items()
+    )
+    largest = heapq.nlargest(IMAGES_KEPT, images, key=lambda image: image.store_s)
+    return msgspec.msgpack.encode(_Experience(EXPERIENCE_VERSION, sites, dict(heaviest), largest))
 
 
 def _summarize_site(site: Site, now_s: float) -> _Site:
@@ -79,6 +97,9 @@ def recall(state: State, data: bytes) -> None:
     """Sites that have since left the deployment are skipped, and new ones keep their first guesses."""
     experience = _decode(data)
     state.recent_slots.update(experience.recent_slots)
+    for image in experience.images:
+        costs = CutCosts(image.size_bytes, 0.0, image.pause_s or None, image.store_s, None, image.resident_bytes)
+        state.recalled_images.setdefault(image.user, {})[image.ranks] = costs
     for name, learned in experience.sites.items():
         if site := state.sites.get(name):
             site.waits.resume((ms / 1000 for ms in learned.started_ms), (ms / 1000 for ms in learned.given_up_ms))

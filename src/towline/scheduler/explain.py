@@ -27,8 +27,8 @@ def reason(state: State, job: Job) -> str | None:
         return f"waiting for a change of the deployment, since {job.misfit}"
     if job.cuts.held and not state.can_count(job):
         return "waiting for a second site that can store its checkpoint"
-    if job.cuts.held and job.cuts.held.sites[0].link_queue_s:
-        return f"waiting for its turn on the link out of {job.cuts.held.sites[0].name}"
+    if (cut := job.cuts.queued) and cut.sites[0].link_queue_s:
+        return f"waiting for its turn on the link out of {cut.sites[0].name}"
     if job.cuts.copying or job.cuts.held:
         return "waiting for its checkpoint to reach a second site"
     if job.claim:

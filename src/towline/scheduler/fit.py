@@ -145,6 +145,8 @@ class Room:
             return offers
         job = self._job
         least_deadline_s = self._state.now_s + costs.least_life_s(job, site, self._state.timing, self._wants_fresh)
+        if job.gang and job.departure and job.departure.is_for_pilots_end and not job.is_warned:
+            least_deadline_s = max(least_deadline_s, job.gang.deadline_s)  # or it had better stay
         for pilot in pilots.values():
             if (
                 pilot.retiring

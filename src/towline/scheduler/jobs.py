@@ -72,6 +72,7 @@ class Departure:
     optional: bool
     is_last_chance: bool = False  # its pilots end as soon as its cut can be stored
     has_deadline: bool = True  # see `drains.py`
+    is_for_pilots_end: bool = False  # and for nothing else, so the job may run on for as long as that allows
 
 
 @dataclass(eq=False, slots=True)
@@ -93,13 +94,11 @@ class Cut:
     urgency: Urgency = Urgency.PERIODIC
     was_alone: bool = False  # no other transfer was using the storage when the cut began
     copy_to: list[Site] = field(default_factory=list)
-    partly_at: list[Site] = field(default_factory=list)  # the targets of a copy that was paused
-    link_bytes: dict[Link, float] = field(default_factory=dict)
-    booked_bytes: dict[Link, float] = field(default_factory=dict)  # its part of each link's `urgent_bytes`
-    copy_began_s: float = 0.0
+    links: list[Link] = field(default_factory=list)  # that its copy takes
+    due_s: float = math.inf  # of its write, and then of its copy
+    is_queued: bool = False  # its copy waits for its turn, and so can still go anywhere
     counts_at_s: float = 0.0  # expected
     is_worth_waiting: bool = True  # its job waits for the cut's turn on a link, even if it has slots again
-    has_yielded: bool = False  # its copy has less urgency than a restart's, until it is overdue
     was_interrupted: bool = False  # its copy was interrupted, so an unknown part of it has been sent
 
     @property
@@ -122,6 +121,7 @@ class User:
     ahead_s: float = 0.0  # a job with less than this left to run is ahead of most of the others
     behind_s: float = 0.0  # a job with more than this left to run is behind most of the others
     legs: dict[tuple[int, str], tuple[float, float]] = field(default_factory=dict)  # likewise: see `legs.py`
+    images: dict[int, CutCosts] = field(default_factory=dict)  # by rank count: see `Job.image_costs`
     profiles: dict[int, Profile] = field(default_factory=dict)  # by rank count: a first guess for similar jobs
 
 
@@ -154,6 +154,8 @@ class Stay:
     started_s: float = math.inf
     site: Site | None = None  # None if it spans
     leave_at_s: float = math.inf  # from then on it may leave, ahead of a wall limit
+    must_leave_s: float = -math.inf  # when its last cut has to begin. Until that is planned, it is at once
+    slots_due_to_others: int = 0  # that jobs will need which must leave before it
     lent_at_s: float = -math.inf  # when it was started in slots that another job had reserved, if by an earlier leader
     knew_components: bool = False  # when its ranks were shared out
     slack_spent_s: float = 0.0  # run time given up so far, in moves made to save slots or money
@@ -194,6 +196,7 @@ class Cuts:
     failures: int = 0  # in a row
     tries_without_room: int = 0  # departures that were called off for it, since a cut last had room
     measured_after_s: list[float] = field(default_factory=list)  # `last_cut_s`, when the next was brought forward
+    is_measuring: bool = False  # its next cut has been brought forward, to learn how fast the storage is
     are_possible: bool = True
     no_drain_before_s: float = -math.inf
 
@@ -201,6 +204,11 @@ class Cuts:
     def stored(self) -> list[Cut]:
         """The cuts that are stored but do not count yet, the newest last."""
         return [*self.copying, self.held] if self.held else self.copying.copy()
+
+    @property
+    def queued(self) -> Cut | None:
+        """The newest cut, if no copy of it has begun."""
+        return self.held or (self.copying[-1] if self.copying and self.copying[-1].is_queued else None)
 
     @property
     def last(self) -> Cut | None:
@@ -244,6 +252,7 @@ class CutCosts:
     pause_s: float | None = None
     store_s: float | None = None
     launch_s: float | None = None
+    resident_bytes: float = 0.0  # of the job, when these were measured
 
 
 @dataclass(eq=False, slots=True)
@@ -293,6 +302,10 @@ class Job:
     @property
     def id(self) -> str:
         return self.spec.job
+
+    @property
+    def is_warned(self) -> bool:
+        return self.gang is not None and any(pilot.warned for pilot in self.gang.pilots)
 
     @property
     def needs_only_slots(self) -> bool:
@@ -345,8 +358,25 @@ class Job:
             self.measured.move_s = self.measured.margin_s = None
 
     @property
+    def image_costs(self) -> CutCosts:
+        """Until its own write has been timed, those of its user's last job of as many ranks and like memory."""
+        own, profile = self.measured.image, self.measured.profile
+        if own.store_s is not None or (other := self.user.images.get(self.spec.ranks)) is None:
+            return own
+        is_alike = profile is None or other.resident_bytes / 2 <= profile.state_bytes <= 2 * other.resident_bytes
+        return other if is_alike else own
+
+    def share_image_costs(self) -> None:
+        image = self.measured.image
+        if self.measured.profile and image.store_s is not None:
+            for sibling in () if self.spec.ranks in self.user.images else self.user.jobs:
+                sibling.measured.move_s = sibling.measured.margin_s = None
+            image.resident_bytes, self.user.images[self.spec.ranks] = self.measured.profile.state_bytes, image
+
+    @property
     def image_bytes(self) -> float:
-        return self.measured.image.size_bytes or (traits.state_bytes if (traits := self.traits) else 0.0)
+        size_bytes = self.measured.image.size_bytes or self.image_costs.size_bytes
+        return size_bytes or (traits.state_bytes if (traits := self.traits) else 0.0)
 
     @property
     def state_bytes(self) -> float:

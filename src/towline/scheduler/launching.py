@@ -1,6 +1,8 @@
 """Turns each claim whose slots are clear and whose checkpoint counts into an incarnation."""
 
-from towline.scheduler import baselines, neighbours, uncounted
+import math
+
+from towline.scheduler import baselines, costs, neighbours, uncounted
 from towline.scheduler.events import Share
 from towline.scheduler.instructions import PlaceJob, PrepareJob
 from towline.scheduler.jobs import Claim, Job
@@ -14,11 +16,11 @@ WIDE = 4  # a job is wide if it has this many times the mean slots of the runnin
 def launch(state: State) -> list[Job]:
     """Returns the jobs that it has placed."""
     launched = []
-    in_rescue = state.sites_in_rescue() if state.claiming else set()
     for job in list(state.claiming):
         claim, cuts = job.claim, job.cuts
         assert claim
-        if not all(site.open for site in claim.gang.sites) or any(p.retiring for p in claim.gang.pilots):
+        is_closed = not all(site.open for site in claim.gang.sites) or any(p.retiring for p in claim.gang.pilots)
+        if is_closed or _is_stale(state, job, claim):
             state.drop_claim(job)
         elif (
             not job.gang and cuts.held and not all(site.gives_cuts for site in cuts.held.sites) and _awaits(state, job)
@@ -27,14 +29,18 @@ def launch(state: State) -> list[Job]:
         elif job.gang or claim.displaced or _awaits(state, job):
             if claim.shares is None and (cuts.stored or cuts.writing):
                 state.instructions.append(PrepareJob(job=job.id, shares=_shares(job, claim)))
-        elif in_rescue.isdisjoint(claim.gang.sites) or _is_quick_to_restore(job, claim):
-            _launch(state, job, claim)  # otherwise its restore would take the bandwidth that saves others
+        else:
+            _launch(state, job, claim)
             launched.append(job)
     return launched
 
 
-def _is_quick_to_restore(job: Job, claim: Claim) -> bool:
-    return job.cuts.is_saved_at_boundary or job.state_bytes <= claim.gang.main_site.storage.bytes_s
+def _is_stale(state: State, job: Job, claim: Claim) -> bool:
+    """Whether its pilots have aged so much since it claimed them that it would have to leave as soon as it started."""
+    left_s = claim.gang.deadline_s - state.now_s
+    if left_s == math.inf:
+        return False
+    return left_s < min(costs.least_life_s(job, site, state.timing, wants_fresh=False) for site in claim.gang.sites) / 2
 
 
 def _awaits(state: State, job: Job) -> bool:
@@ -44,7 +50,7 @@ def _awaits(state: State, job: Job) -> bool:
         return False
     cut = cuts.stored[-1]
     worth_s = cut.progress_s - cuts.saved_s
-    if cut is not cuts.held:
+    if cut is not cuts.queued:
         assert job.claim
         is_at_hand = bool(cuts.checkpoint_sites) and job.claim.gang.sites.keys() <= set(cuts.checkpoint_sites)
         return cut.parked or cut.is_guessed or not is_at_hand or worth_s >= cut.counts_at_s - state.now_s

@@ -29,8 +29,8 @@ MOVES_AT_ONCE_BY_RIGHT = 3  # for fair share and priority
 def busy_sites(state: State, most: float) -> set[Site]:
     """Sites that have enough jobs on their way out."""
     leaving: dict[Site, int] = {}
-    for job in [*state.departing, *(job for job in state.uncopied if job.cuts.held)]:
-        for site in job.gang.sites if job.gang else job.cuts.held.sites if job.cuts.held else ():
+    for job in [*state.departing, *state.uncopied]:
+        for site in job.gang.sites if job.gang else cut.sites if (cut := job.cuts.queued) else ():
             leaving[site] = leaving.get(site, 0) + 1
     return {site for site, count in leaving.items() if count >= most}
 
@@ -163,10 +163,13 @@ class Placement:
 
         While its cut queues for a link, it would keep them from jobs that could start.
         """
-        now_s, held = self._state.now_s, job.cuts.held
-        if held and job.phase != "running" and not self._state.can_count(job):
+        now_s, held = self._state.now_s, job.cuts.queued
+        if job.cuts.held and job.phase != "running" and not self._state.can_count(job):
             return job in job.user.seekers and uncounted.is_worth_rerunning(self._state, job, None)
         if job.departure and job.legs.delays_departure and legs.is_inside_leg(job):
+            return False
+        can_run_on = job.phase == "running" and now_s < job.stay.must_leave_s and not job.cuts.writing
+        if can_run_on and job.stay.slots_due_to_others and job.is_warned and not self._state.has_slots_to_spare(job):
             return False
         if awaits_silent_site(self._state, job) or is_slow_to_leave(self._state, job):
             return False
@@ -180,11 +183,11 @@ class Placement:
 
     def _is_far_back(self, job: Job) -> bool:
         """Whether a dear copy must wait for another one in the queue for its uplink."""
-        state, held = self._state, job.cuts.held
+        state, held = self._state, job.cuts.queued
         if not (held and costs.is_dear(job, state.timing)):
             return False
-        line = (each for each in state.uncopied if each.cuts.held and each.cuts.held.sites == held.sites)
-        return job is not max(line, key=lambda each: (each.left_s(state.now_s), -each.order), default=job)
+        line = (each for each in state.uncopied if (cut := each.cuts.queued) and cut.sites == held.sites)
+        return job is not max(line, key=lambda each: -(each.cuts.queued or held).due_s, default=job)
 
     def _may_displace(self, job: Job) -> bool:
         """A job that was itself displaced sits out a turn, so that no two rules can undo each other for ever."""

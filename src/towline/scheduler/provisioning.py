@@ -108,6 +108,8 @@ class Provisioning:
         now_s = self._state.now_s
         room = site.node_limit - site.running_nodes
         site.dry_s, due_sizes = 0.0, []
+        # A young request proves nothing where it may yet be refused.
+        least_ripe_s = 0.0 if site.grants_requests else self._state.timing.lease_s
         for pilot in site.queued.values():
             if pilot.is_probe:
                 continue
@@ -115,7 +117,7 @@ class Provisioning:
                 pilot.fits_since_s = None
                 if pilot.blocked_s is None:
                     pilot.blocked_s = now_s
-                if now_s - pilot.requested_s > site.waits.ripe_s:
+                if now_s - pilot.requested_s > max(site.waits.ripe_s, least_ripe_s):
                     due_sizes.append(pilot.node_count)
                 continue
             if pilot.fits_since_s is None:
@@ -334,6 +336,7 @@ class Provisioning:
         state, nodes = self._state, max(nodes, site.least_pilot_nodes)
         pilot = Pilot(next(name for name in self._names if name not in state.pilots), site, nodes, state.now_s)
         state.pilots[pilot.id] = site.queued[pilot.id] = pilot
+        pilot.was_requested = True
         site.requests_made += 1
         state.instructions.append(RequestPilot(site=site.name, pilot=pilot.id, nodes=nodes, wall_s=wall_s))
         return pilot

@@ -16,6 +16,7 @@ from towline.scheduler.grants import Grants
 from towline.scheduler.processors import Processors
 
 if TYPE_CHECKING:
+    from towline.scheduler.events import TransferProgressed
     from towline.scheduler.jobs import Cut, Gang, Job
 
 GUESSED_BYTES_S = 1e9
@@ -24,10 +25,10 @@ TCP_EXCHANGE_S = 70e-6  # that an exchange between nodes takes longer over TCP t
 GUESSED_LIVES_PER_CRASH = 1000
 GUESSED_SHARE_UNWARNED = 0.25
 NODE_RATE_DECAY = 0.999
-LINK_SAMPLES = 16
-STORAGE_SAMPLES = 500
 CONGESTED = 0.08  # a site is, if its jobs stand still for its uplink for this share of their time
 SHORT_S = 1.0  # a copy this short holds nothing up
+SMALL_CUTS_AT_ONCE = 16
+TEST_S = 10.0  # a site's first cuts load its storage for about so long
 DAY_S = 86400.0
 
 
@@ -59,6 +60,7 @@ class Pilot:
     sick_slots: int = 0
     started_s: float = 0.0
     launched_s: float = math.inf  # since when the site charges for it, which may be long before its proxies join
+    was_requested: bool = False  # by this leader
     is_probe: bool = False  # it asks a site that seems full for one node more
     is_held: bool = False  # as in `PilotNews`
     deadline_s: float = math.inf
@@ -112,12 +114,10 @@ class Site:
         self.links: dict[Site, Link] = {}  # outgoing
         self.links_in: list[Link] = []
         self.uplink_bytes_s = config.uplink_bytes_s or math.inf  # as believed, each way
-        self.outflow, self.inflow = Bandwidth(4 * LINK_SAMPLES), Bandwidth(4 * LINK_SAMPLES)
-        self.copies_until_trial = 0  # until the next try of whether the uplink can carry one more copy at once
+        self.outflow, self.inflow = Bandwidth(), Bandwidth()
         self.unplanned_bytes_s = 0.0  # of cuts that must be copied because pilots are lost
         self.link_queue_s = 0.0  # how long the copies would take that stopped jobs queue for
         self.jobs_awaiting_uplink = self.jobs_seen = 0.0  # sums over recent ticks
-        self.next_leave_s = self.needs_uplink_at_s = math.inf
 
         self.processors = Processors.of(config.cpu_flags)
         self.node_memory_bytes = config.memory_per_node_bytes or math.inf  # of its largest node
@@ -146,6 +146,7 @@ class Site:
         self.requests_made = 0
         self.refusals = 0  # in a row
         self.refusal = ""
+        self.is_refusing = False  # none of our requests has started since it last refused one
         self.retry_at_s = self.probe_at_s = -math.inf
         self.last_start_s = -math.inf
         self.dry_s = 0.0  # how long no pilot has started, although the node limit had room for one
@@ -170,8 +171,17 @@ class Site:
         return self.reachable and not self.drained and not self.over_budget
 
     @property
+    def grants_requests(self) -> bool:
+        """As far as has been stated or seen."""
+        return self.waits.is_known and not self.is_refusing
+
+    @property
     def is_congested(self) -> bool:
         return self.jobs_awaiting_uplink > CONGESTED * self.jobs_seen
+
+    @property
+    def restoring_bytes(self) -> float:
+        return sum(job.bytes_at(self) for job in self.jobs if job.phase == "starting" and job.cuts.checkpoint_sites)
 
     @property
     def nodes_to_spare(self) -> int:
@@ -203,6 +213,10 @@ class Site:
         if not parked:
             self.periodic_node_bytes_s = max(bytes_s, NODE_RATE_DECAY * self.periodic_node_bytes_s)
 
+    def node_rate_bytes_s(self, parked: bool) -> float:
+        is_slowed = not parked and 0 < self.periodic_node_bytes_s < self.node_bytes_s
+        return self.periodic_node_bytes_s if is_slowed else self.node_bytes_s
+
     @property
     def is_heard(self) -> bool:
         return self.reachable or (not self.config.agents and self.config.provider is None)  # only agents say hello
@@ -225,6 +239,23 @@ class Site:
 
 
 @dataclass(eq=False, slots=True)
+class Transfer:
+    """A cut's write at one site, or its copy over one link: as expected, and then as last heard of."""
+
+    size_bytes: float
+    left_bytes: float
+    began_s: float
+    is_served: bool
+    most_bytes_s: float = math.inf  # that it could take
+    bytes_s: float = 0.0
+    heard_s: float = -math.inf
+
+    def note(self, now_s: float, news: TransferProgressed) -> None:
+        self.bytes_s, self.is_served, self.heard_s = news.bytes_s * news.is_served, news.is_served, now_s
+        self.left_bytes = max(self.size_bytes - news.done_bytes, 0) if news.left_bytes is None else news.left_bytes
+
+
+@dataclass(eq=False, slots=True)
 class Link:
     """One direction of the link between two sites."""
 
@@ -234,25 +265,26 @@ class Link:
     stated_bytes_s: float | None
     bytes_s: float = GUESSED_BYTES_S  # as believed
     is_guessed: bool = True  # it has no stated bandwidth, and no link has been measured
-    bandwidth: Bandwidth = field(default_factory=lambda: Bandwidth(LINK_SAMPLES))
-    urgent_bytes: float = 0.0  # of the copies under way that are not periodic
-    periodic_copies: dict[Cut, float] = field(default_factory=dict)  # the periodic copies under way, with their bytes
+    bandwidth: Bandwidth = field(default_factory=Bandwidth)
+    copies: dict[Cut, Transfer] = field(default_factory=dict)
     messages_bytes_s: float = 0.0  # of the jobs that span it
 
     def copy_s(self, size_bytes: float) -> float:
         return size_bytes / max(self.bytes_s - self.messages_bytes_s, self.bytes_s / 4)
 
-    def is_busy(self, periodic: bool) -> bool:
-        """Whether a new copy would have to wait. Periodic copies hold up only other periodic copies."""
-        size_bytes = self.urgent_bytes
-        if periodic and self.periodic_copies:
-            size_bytes += sum(self.periodic_copies.values())
-        return size_bytes > 0 and not self.is_short(size_bytes)
+    def left_bytes(self, periodic: bool) -> float:
+        """What a new copy would wait for. Periodic copies hold up only other periodic copies."""
+        return sum(copy.left_bytes for cut, copy in self.copies.items() if periodic or not cut.is_periodic)
 
-    def is_short(self, size_bytes: float) -> bool:
+    def is_busy(self, periodic: bool, within_s: float = SHORT_S) -> bool:
+        """Whether a new copy would have to wait for longer."""
+        size_bytes = self.left_bytes(periodic) if self.copies else 0.0
+        return size_bytes > 0 and not self.is_short(size_bytes, within_s)
+
+    def is_short(self, size_bytes: float, within_s: float = SHORT_S) -> bool:
         """Whether a copy holds nothing up. A large one over an untried link may."""
         is_known = self.stated_bytes_s or self.bandwidth.least_bytes_s or size_bytes < TELLING_BYTES
-        return bool(is_known) and self.copy_s(size_bytes) < SHORT_S
+        return bool(is_known) and self.copy_s(size_bytes) < within_s
 
 
 @dataclass(eq=False, slots=True)
@@ -263,9 +295,9 @@ class Storage:
     has_fault: bool = False  # likewise
     gave_cuts_until_s: float = -math.inf  # while the site had no agent
     unwritable_since_s: float = -math.inf
-    bandwidth: Bandwidth = field(default_factory=lambda: Bandwidth(STORAGE_SAMPLES))
-    writes: dict[Cut, float] = field(default_factory=dict)  # the bytes a second that each cut under way could take
-    inherited_until_s: float = -math.inf  # when the cuts that an earlier leader has ordered should be written
+    bandwidth: Bandwidth = field(default_factory=Bandwidth)
+    writes: dict[Cut, Transfer] = field(default_factory=dict)
+    planned_bytes_s: float = 0.0  # `bytes_s`, when the departures were last planned for a change of it
     round_s: float = 0.0  # how long it would take to write all of the site's jobs once
     inbound_bytes: float = 0.0  # of recent copies to it
     busy_share: float = 0.0  # the share of its time that inbound copies and its own jobs' restarts take
@@ -276,6 +308,19 @@ class Storage:
     @property
     def spare_bytes(self) -> float:
         return self.free_bytes - sum(self.incoming.values()) if self.free_bytes < math.inf else math.inf
+
+    def has_no_queue(self, heard_since_s: float) -> bool:
+        """Whether one more write would be the next to be served, or have only moments to wait."""
+        live = (write for write in self.writes.values() if max(write.began_s, write.heard_s) >= heard_since_s)
+        waiting = [write.left_bytes for write in live if not write.is_served]
+        return len(waiting) < SMALL_CUTS_AT_ONCE and sum(waiting) <= SHORT_S * self.bytes_s / 2
+
+    @property
+    def is_untested(self) -> bool:
+        """Whether more writes at once would show what it can take. One alone may fill only a part of it."""
+        if self.bandwidth.is_confirmed or len(self.writes) >= SMALL_CUTS_AT_ONCE:
+            return False
+        return sum(write.left_bytes for write in self.writes.values()) < TEST_S * self.bytes_s
 
     def is_tight(self, share: float) -> bool:
         """Whether less than this share of a quota is left."""

@@ -9,7 +9,7 @@ from towline.protocol.deployment import LinkConfig, SiteConfig, Timing
 from towline.scheduler import costs
 from towline.scheduler.backlog import Backlog
 from towline.scheduler.instructions import Instruction, PrepareJob, ReleasePilot, StopJob
-from towline.scheduler.jobs import Claim, Cut, Departure, Gang, Job, User
+from towline.scheduler.jobs import Claim, Cut, CutCosts, Departure, Gang, Job, User
 from towline.scheduler.sites import GUESSED_RTT_S, Link, Node, Pilot, Site
 
 RELEASED_IDS_KEPT = 20_000
@@ -39,6 +39,7 @@ class State:
         self.backlog = Backlog()  # these are not among `jobs`
         self.users: dict[str, User] = {}
         self.recent_slots: dict[str, float] = {}  # a moving average for each user, also after their last job
+        self.recalled_images: dict[str, dict[int, CutCosts]] = {}  # an earlier leader's `User.images`, until needed
         self.pilots: dict[PilotId, Pilot] = {}
         # Late news of these must not bring them back. Each has the slot-seconds that were guessed for it.
         self.released: dict[PilotId, float] = {}
@@ -48,7 +49,7 @@ class State:
         self.cutting: dict[Job, None] = {}
         self.parked: dict[Job, Cut] = {}  # to be stopped once that cut counts
         self.to_measure: list[Job] = []  # see `fits_or_measure`
-        self.uncopied: dict[Job, None] = {}  # stopped, with a cut that must count before they restart
+        self.uncopied: dict[Job, None] = {}  # stopped, with a cut whose copy has not begun
         self.slowed: dict[Job, str] = {}  # as in `JobSlowed`
         self.avoiding: dict[Job, float] = {}  # until when each keeps to its `wait.avoided`
         self.instructions: list[Instruction] = []
@@ -134,10 +135,10 @@ class State:
         if job.phase == "running" and job.gang and not progress.stalled and not (cut and cut.parked):
             progress.speed = all(site.reachable for site in job.gang.sites) / costs.slowdown(job, job.gang.sites)
 
-    def sites_in_rescue(self) -> set[Site]:
-        """Where jobs under notice still wait for their turn at the storage."""
-        waiting = [job.gang for job in self.departing if job.gang and not job.cuts.writing and not job.cuts.failures]
-        return {pilot.site for gang in waiting for pilot in gang.pilots if pilot.warned}
+    def has_slots_to_spare(self, job: Job) -> bool:
+        """For a job that could run on: whether slots are free beyond those for jobs that must leave sooner."""
+        free_slots = sum(site.free_slots for site in job.per_node)
+        return free_slots - job.stay.slots_due_to_others >= job.slots
 
     def refile(self, job: Job) -> None:
         """Brings the indexes up to date with a job's phase, claim and departure."""
@@ -152,7 +153,7 @@ class State:
         _file(self.claiming, job, job.claim is not None)
         _file(self.departing, job, job.departure is not None and job.phase == "running")
         _file(self.cutting, job, job.cuts.writing is not None)
-        _file(self.uncopied, job, wanted and job.cuts.held is not None and job.phase in ("stopping", "waiting"))
+        _file(self.uncopied, job, wanted and job.cuts.queued is not None and job.phase in ("stopping", "waiting"))
         slots = job.slots if staying or job.claim else 0
         user.slots += slots - job.counted_slots
         job.counted_slots = slots
@@ -206,7 +207,7 @@ class State:
         job.gang, job.phase, job.stay.placed_s = gang, "starting", self.now_s
         job.wait.displaced_why, job.wait.slots_due_s, job.wait.overdue_at_s = None, 0.0, math.inf
         job.wait.asked_at.clear()
-        job.stay.lent_at_s = -math.inf
+        job.stay.lent_at_s = job.stay.must_leave_s = -math.inf
         job.wait.home, job.stay.site = None, gang.main_site if len(gang.sites) == 1 else None
         for site in gang.sites:
             site.jobs[job] = None
@@ -247,7 +248,7 @@ class State:
             self.changed = True
             self.refile(job)
         elif job.departure and has_deadline and not optional:
-            job.departure.has_deadline = True
+            job.departure.has_deadline, job.departure.is_for_pilots_end = True, False
 
     def call_off_departure(self, job: Job) -> None:
         job.departure = None

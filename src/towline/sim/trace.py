@@ -215,6 +215,7 @@ class Member(Part, kw_only=True):
     run_s: Positive
     requested_s: Positive
     state_bytes_per_rank: Amount
+    resident_bytes_per_rank: Amount | None = None
     dirty_fraction: Fraction = 1.0
     step_ms: Positive
     exchanges_per_step: Amount = 1

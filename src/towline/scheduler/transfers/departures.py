@@ -1,15 +1,17 @@
-"""When jobs leave pilots that are near their wall limits.
+"""When jobs leave pilots that are near their wall limits, or have been given notice.
 
-Only the write to the site's own store has to beat the kill, so that is when a job must leave. But copies that pile up
-keep jobs standing still. So the copies are laid out backwards from the last deadline at each site, and a job may leave
-from its place in that order on. It does once a link is free, and until then it runs on.
+Only the write to the site's own store has to beat the kill. So the writes are laid out backwards from the last deadline
+at each site, which says when each job must leave. The copies are laid out likewise, and a job may leave from its place
+in that order on. It does once it has somewhere to go and a link is about to be free. Until then it runs on.
 """
 
 import math
 
 from towline.scheduler import costs, legs
+from towline.scheduler.aiming import are_slots_coming
+from towline.scheduler.fit import Room
 from towline.scheduler.jobs import Gang, Job
-from towline.scheduler.sites import Site
+from towline.scheduler.sites import SHORT_S, Pilot, Site
 from towline.scheduler.state import State
 from towline.scheduler.transfers import routes
 from towline.scheduler.transfers.copies import Copies
@@ -18,10 +20,11 @@ from towline.scheduler.transfers.rates import PASSES_PER_MOVE
 LINK_USE = 0.9  # of an uplink, for planned departures, less the share that all moves take of all uplinks
 LEAST_LINK_USE = 0.4
 BACKLOG_USE = 0.5  # the least use while jobs wait for slots, since a queue of copies then leaves no slot idle
-RESTORES_AT_ONCE = 2  # while so many jobs restore at a site, no job leaves that site early
+BUSY_WITH_RESTORES_S = 10.0  # no job leaves a site early while its storage has so much to read for others
 STORAGE_USE = 0.6  # the share of the storage's bandwidth for the writes of planned departures
 EARLIEST = 0.6  # a job leaves a pilot at most this share of the pilot's life before its end
 TRIES_IF_EXPOSED = 2  # a job with much uncopied work leaves time for so many copies, in case its storage is lost
+WRITES_WORTH_RUNNING = 2  # a job that has been cut too early goes on if it can run for so many times its write
 LEAST_IMAGES = 3  # a job begins a leg that will not fit only if it can run for this many times what the image costs
 
 
@@ -67,7 +70,7 @@ class Departures:
         usable_s = gang.deadline_s - state.now_s - costs.leg_life_s(job, site, state.timing, 0.0)
         is_image_dear = usable_s < LEAST_IMAGES * costs.image_delay_s(job, site)
         fits_fresh = any(costs.fits_a_leg(job, each, state.timing) for each in job.per_node)
-        if fits_fresh and (is_image_dear or self._has_slots(job, site)):
+        if fits_fresh and (is_image_dear or self._has_slots(job, gang, state.timing.idle_pilot_s)):
             self._leave(job, gang, is_last_chance=False)
 
     def plan(self) -> None:
@@ -81,82 +84,121 @@ class Departures:
         link_until_s = dict.fromkeys(state.sites.values(), math.inf)
         storage_until_s = link_until_s.copy()
         spare_bytes_s = _spare_bytes_s(state)
-        for site in link_until_s:
-            site.next_leave_s = math.inf
-        for job in sorted(deadlines_s, key=lambda job: (deadlines_s[job], job.left_s(now_s)), reverse=True):
+        last_first = sorted(deadlines_s, key=lambda job: (deadlines_s[job], job.left_s(now_s)), reverse=True)
+        for job in last_first:
             gang = gangs[job]
             may_s = must_s = latest_s = deadlines_s[job] - costs.usual_margin_s(job, gang, state.timing)
-            if job.departure and not job.departure.optional:
-                job.departure.is_last_chance |= latest_s <= now_s
+            departure = job.departure if job.departure and not job.departure.optional else None
+            if departure and (job.cuts.last or not job.is_warned):
+                departure.is_last_chance |= latest_s <= now_s
                 continue
-            for site in gang.sites if job.left_s(now_s) > latest_s - now_s else ():  # else it should end in time
+            # One that should end in time needs no place. Nor does one whose size is about to be measured.
+            is_unmeasured = job.cuts.is_measuring and not job.image_costs.size_bytes
+            for site in gang.sites if departure or (job.left_s(now_s) > latest_s - now_s and not is_unmeasured) else ():
                 size_bytes = job.bytes_at(site)
-                survives = math.exp(-site.losses.per_s * max(latest_s - now_s, 0.0))
-                copy_s = size_bytes / spare_bytes_s[site]
-                is_exposed = job.has_much_uncopied(latest_s) and costs.is_dear(job, state.timing)
-                begin_by_s = (
-                    latest_s - TRIES_IF_EXPOSED * costs.copy_s(job, site) / LINK_USE if is_exposed else latest_s
-                )
-                link_until_s[site] = min(link_until_s[site] - survives * copy_s, begin_by_s)
                 write_bytes_s = STORAGE_USE * site.storage.bytes_s if job.can_store_here else spare_bytes_s[site]
                 storage_until_s[site] = min(storage_until_s[site] - size_bytes / write_bytes_s, latest_s)
-                may_s = min(may_s, max(link_until_s[site], deadlines_s[job] - EARLIEST * site.life_s))
                 must_s = min(must_s, max(storage_until_s[site], latest_s - site.life_s / 3))
                 if not job.can_store_here:
                     must_s = min(must_s, max(latest_s - size_bytes / write_bytes_s, latest_s - site.life_s / 3))
-                site.next_leave_s = min(site.next_leave_s, may_s)
+                survives = math.exp(-site.losses.per_s * max(latest_s - now_s, 0.0))
+                is_exposed = job.has_much_uncopied(latest_s) and costs.is_dear(job, state.timing)
+                begin_by_s = latest_s - is_exposed * TRIES_IF_EXPOSED * costs.copy_s(job, site) / LINK_USE
+                link_until_s[site] = min(link_until_s[site] - survives * size_bytes / spare_bytes_s[site], begin_by_s)
+                may_s = min(may_s, max(link_until_s[site], deadlines_s[job] - EARLIEST * site.life_s))
             job.stay.leave_at_s = may_s = min(may_s, must_s)
-            if must_s <= now_s:
+            job.stay.must_leave_s = must_s
+            if departure:
+                departure.is_last_chance |= latest_s <= now_s
+                state.next_departure_s = min(state.next_departure_s, must_s if must_s > now_s else math.inf)
+            elif must_s <= now_s:
                 self._leave(job, gang, is_last_chance=True)
-                continue
-            if may_s <= now_s:
-                self._may_leave.setdefault(gang.main_site, []).insert(0, job)
-            state.next_departure_s = min(state.next_departure_s, may_s if may_s > now_s else must_s)
+            else:
+                if may_s <= now_s:
+                    self._may_leave.setdefault(gang.main_site, []).insert(0, job)
+                state.next_departure_s = min(state.next_departure_s, may_s if may_s > now_s else must_s)
+        needed_slots = 0  # free slots go first to the jobs that must leave sooner, and have no successor on order
+        for job in sorted(last_first, key=lambda job: job.stay.must_leave_s):
+            job.stay.slots_due_to_others, site = needed_slots, gangs[job].main_site
+            is_provided_for = job.claim or (site.queued and site.grants_requests)
+            needed_slots += 0 if is_provided_for or job.left_s(now_s) < deadlines_s[job] - now_s else job.slots
+
+    def take_back(self, job: Job) -> bool:
+        """For a job whose last cut is stored: it runs on if it has nowhere to go, and there is time for another cut."""
+        state, gang, departure = self._state, job.gang, job.departure
+        if not (gang and departure and job.phase == "running" and _has_nowhere_to_go(state, job)):
+            return False
+        until_s = state.now_s + max(WRITES_WORTH_RUNNING * costs.store_s(job, gang.sites), SHORT_S)
+        if until_s > gang.deadline_s - costs.margin_s(job, gang.sites, state.timing) or job.legs.lengths_s:
+            return False
+        departure.is_last_chance, job.departure = False, departure if job.is_warned else None
+        self.plan()
+        if job.stay.must_leave_s < until_s:
+            departure.is_last_chance, job.departure = True, departure
+        state.refile(job)
+        return job.stay.must_leave_s >= until_s
 
     def leave_while_links_are_free(self) -> None:
         state = self._state
         for site, jobs in self._may_leave.items():
             jobs[:] = [job for job in jobs if job.phase == "running" and not job.departure and job in site.jobs]
             job = next((job for job in jobs if not job.progress.stalled and not job.cuts.failures), None)
-            if not (job and job.gang and site.reachable) or site.link_queue_s:
+            if not (job and job.gang and site.reachable) or site.link_queue_s or not state.can_count(job):
                 continue
-            if any(other in site.jobs for other in state.departing) or not state.can_count(job):
-                continue
-            if sum(other.phase == "starting" for other in site.jobs) >= RESTORES_AT_ONCE:
-                continue
-            if self._has_slots(job, site) and self._is_next(job, job.gang):
+            if self._is_next(job, job.gang) and self._has_slots(job, job.gang, costs.usual_move_s(job)):
                 self._leave(job, job.gang, is_last_chance=False)
 
     def _is_next(self, job: Job, gang: Gang) -> bool:
-        """Where the write takes much of a copy's time, one job is kept ready, or the link would idle meanwhile."""
-        site, sources = gang.main_site, list(gang.sites)
-        if 2 * PASSES_PER_MOVE * job.write_bytes / site.storage.bytes_s > costs.copy_s(job, site):
-            return True
-        return self._copies.is_free(job, sources, routes.choose_targets(self._state, job, sources, periodic=False))
+        """Whether its write would be served at once, and its copy when that is written."""
+        state, site, sources = self._state, gang.main_site, list(gang.sites)
+        if site.restoring_bytes > max(1.5 * job.state_bytes, BUSY_WITH_RESTORES_S * site.storage.bytes_s):
+            return False
+        ahead = [other for other in state.departing if other in site.jobs and not runs_on(state, other)]
+        writes = (other.cuts.writing and site.storage.writes.get(other.cuts.writing) for other in ahead)
+        is_long = job.write_bytes > BUSY_WITH_RESTORES_S * site.storage.bytes_s / PASSES_PER_MOVE
+        if ahead and (is_long or not all(write and write.is_served for write in writes)):
+            return False
+        if not ahead and 2 * PASSES_PER_MOVE * job.write_bytes / site.storage.bytes_s > costs.copy_s(job, site):
+            return True  # the write takes much of a copy's time, so one job is kept ready, or the link would idle
+        targets = routes.choose_targets(state, job, sources, periodic=False)
+        return self._copies.is_free(job, sources, targets, max(costs.store_s(job, gang.sites), SHORT_S))
 
-    def _has_slots(self, job: Job, home: Site) -> bool:
-        """Whether it could run again soon after its copy."""
+    def _has_slots(self, job: Job, gang: Gang, within_s: float) -> bool:
         state = self._state
-        return state.has_blocked_request(home) or any(
-            site.free_slots >= job.slots
-            or (
-                site.waits.typical_s < state.timing.idle_pilot_s
-                and (site is home or site.running_slots + job.slots <= site.slot_limit)
-            )
-            for site in job.per_node
-            if job.can_use(site)
-        )
+        if are_slots_coming(state, job, gang, within_s):
+            return True
+        better = state.has_slots_to_spare(job) and Room(state, job, avoid=_ending_first(state, gang)).best()
+        return bool(better and better.deadline_s > gang.deadline_s)
 
     def _leave(self, job: Job, gang: Gang, is_last_chance: bool) -> None:
         state = self._state
         first = min(gang.pilots, key=lambda pilot: pilot.deadline_s)
-        for pilot in gang.pilots:
-            if pilot.deadline_s <= first.deadline_s + (first.deadline_s - state.now_s) / 2:
-                pilot.retiring = True
+        for pilot in _ending_first(state, gang):
+            pilot.retiring = True
         why = "had no time for another leg before" if job.legs.is_at_boundary else "was about to reach"
+        is_sole_reason = not job.departure
         state.depart(job, f"pilot {first.id} at {first.site.name} {why} its wall limit")
         if job.departure:
-            job.departure.is_last_chance = is_last_chance
+            job.departure.is_last_chance, job.departure.is_for_pilots_end = is_last_chance, is_sole_reason
+
+
+def _ending_first(state: State, gang: Gang) -> list[Pilot]:
+    until_s = gang.deadline_s + max(gang.deadline_s - state.now_s, 0.0) / 2
+    return [pilot for pilot in gang.pilots if pilot.deadline_s <= until_s]
+
+
+def _has_nowhere_to_go(state: State, job: Job) -> bool:
+    """For a job that leaves only because of a pilot's end, and can be saved at its own site."""
+    if not (job.gang and job.departure and job.departure.is_for_pilots_end) or job.claim or not job.can_store_here:
+        return False
+    is_open = all(site.open for site in job.gang.sites)
+    return is_open and not are_slots_coming(state, job, job.gang, costs.usual_move_s(job))
+
+
+def runs_on(state: State, job: Job) -> bool:
+    """Whether a job under notice is not cut yet, since it has nowhere to go and its pilot is known to have time."""
+    has_time = job.is_warned and state.now_s < job.stay.must_leave_s and not job.cuts.last
+    return has_time and job.image_costs.store_s is not None and _has_nowhere_to_go(state, job)
 
 
 def _spare_bytes_s(state: State) -> dict[Site, float]:

@@ -3,7 +3,7 @@
 A cut is written to the storage of the job's own site, and counts once it has been copied to a second. Storage is many
 times faster than links, so jobs are cut as often as risk warrants, and only some of the cuts are copied.
 
-Estimates decide order and timing. They never decide that an idle link or store is waited for.
+The planner orders transfers, and the stores serve them in that order. Estimates decide only how early a job begins.
 """
 
 from towline.protocol.intervals import doubled
@@ -13,11 +13,13 @@ from towline.scheduler.instructions import UnparkJob
 from towline.scheduler.jobs import Cut, Job
 from towline.scheduler.sites import Site
 from towline.scheduler.state import State
-from towline.scheduler.transfers import rates, rescue
+from towline.scheduler.transfers import order, rates
 from towline.scheduler.transfers.boundaries import Boundaries
 from towline.scheduler.transfers.copies import Copies
 from towline.scheduler.transfers.departures import Departures
 from towline.scheduler.transfers.writes import Writes
+
+REPORTS_MISSED_S = 5.0  # a cut that an earlier leader ordered is taken to have failed if it is not heard of for so long
 
 
 class Transfers:
@@ -28,6 +30,7 @@ class Transfers:
         self.writes = Writes(state, self.copies)
         self.departures = Departures(state, self.copies)
         self.boundaries = Boundaries(state, self.departures, self.writes)
+        self._has_heard_progress = False
 
     @property
     def wake_at_s(self) -> float:
@@ -36,13 +39,14 @@ class Transfers:
     def review(self) -> None:
         """Updates what changes slowly. It is called once a tick."""
         rates.review(self._state)
-        self.copies.review()
-        self.writes.review()
 
     def plan(self, *, has_placed: bool) -> None:
+        if self._has_heard_progress:
+            self._has_heard_progress = False
+            rates.follow_progress(self._state)
         for job in drains.unpark_stuck_jobs(self._state):
             self.writes.schedule(job)
-        self.copies.for_restarts()
+        self.copies.for_restarts(has_placed=has_placed)
         self.boundaries.answer(has_placed)
         self.departures.leave_while_links_are_free()
         self.writes.for_departures()
@@ -56,6 +60,25 @@ class Transfers:
         self._state.set_pace(job)
         self.departures.expect(job)
         self.writes.schedule(job)
+
+    def inherit(self, job: Job) -> None:
+        """An earlier leader has ordered a cut for the job's move, which keeps its place with the stores."""
+        job.cuts.inherited_s = job.done_s(self._state.now_s)
+        job.cuts.no_cut_before_s = self._state.now_s + min(REPORTS_MISSED_S, self._state.timing.lease_s / 4)
+
+    def progressed(self, job: Job, event: events.TransferProgressed) -> None:
+        state, cuts = self._state, job.cuts
+        cut = cuts.writing if event.cut is None else next((c for c in cuts.copying if c.number == event.cut), None)
+        source, target = state.sites.get(event.source or ""), state.sites.get(event.target)
+        if cut is None or target is None:
+            if event.cut is None and cuts.inherited_s and not cuts.stored:
+                cuts.no_cut_before_s = state.now_s + REPORTS_MISSED_S
+            return
+        self._has_heard_progress = True
+        if event.source is None and (write := target.storage.writes.get(cut)):
+            write.note(state.now_s, event)
+        elif source and target in source.links and cut is not cuts.writing:  # or else its write sets its pace
+            self.copies.progressed(job, cut, source.links[target], event)
 
     def vacated(self, job: Job) -> None:
         if job.cuts.writing:
@@ -89,14 +112,16 @@ class Transfers:
         cut.at_boundary = event.at_boundary and bool(job.legs.lengths_s)
         measured = job.measured.boundary if cut.at_boundary else job.measured.image
         cut.size_bytes = measured.size_bytes = event.size_bytes or measured.size_bytes
-        cut.new_bytes = measured.written_bytes = (
-            event.size_bytes if event.written_bytes is None else event.written_bytes
-        )
+        cut.new_bytes = event.size_bytes if event.written_bytes is None else event.written_bytes
+        measured.written_bytes = cut.new_bytes
         cut.written_bytes = cuts.written_bytes = cuts.written_bytes + cut.new_bytes
         rates.wrote(state, job, cut, measured, event)
         self.writes.end(job)
         cuts.failures, cuts.last_cut_s, cuts.replaced = 0, cut.asked_s, None
         cut.number, cut.sites, cuts.held = event.cut, sites or cut.sites, None
+        was_parked = cut.parked
+        if cut.parked and self.departures.take_back(job):
+            cut.parked = cut.stops_once_counted = False
         if cut.copy_to or state.copies < 2:
             cuts.copying.append(cut)
             self.copies.go_on(job, cut)
@@ -107,7 +132,7 @@ class Transfers:
         elif job.departure and job.departure.optional:
             cuts.tries_without_room += 1
             state.call_off_departure(job)
-        cut.stops_once_counted &= not cut.parked or rescue.stays_parked(state, job, cut)
+        cut.stops_once_counted &= not cut.parked or order.stays_parked(state, job, cut)
         if job.phase != "running":
             job.progress.base_s = cuts.stored_s
         elif cut.parked and cut.stops_once_counted:
@@ -115,7 +140,7 @@ class Transfers:
         elif cut.parked and job.departure:
             state.stop(job, job.departure.why)
         else:
-            if cut.parked:
+            if was_parked:
                 state.instructions.append(UnparkJob(job=job.id))
             else:
                 measured.pause_s = blend(measured.pause_s, event.pause_s)

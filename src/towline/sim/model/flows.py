@@ -1,4 +1,4 @@
-"""Transfers that share links, uplinks and storage, in the order that they were given. Those of equal rank share alike."""
+"""Transfers that share links, uplinks and storage, in the order that they were given."""
 
 import itertools
 import math
@@ -15,6 +15,7 @@ QUIET_REPORTS = 3  # while no rate changes, so many reports are left out at leas
 @dataclass(eq=False, slots=True)
 class Pipe:
     bytes_s: float
+    leak: float = 0.0  # no order is kept perfectly: this share goes to the turn that is last in line
     carried_bytes: float = 0.0
 
 
@@ -39,7 +40,7 @@ class Flow:
     on_done: Callable[[], None] | None = None
     on_rate: Callable[[], None] | None = None
     rank: Rank | None = None  # None: the messages of a job that spans sites
-    is_write: bool = False  # writes of equal rank share a store, where other transfers go by their age
+    is_write: bool = False  # writes that were given no order share a store, where other transfers go by their age
     on_progress: Callable[["Flow"], None] | None = None
     bytes_s: float = 0.0
 
@@ -57,8 +58,8 @@ class Flow:
 
 
 class Flows:
-    def __init__(self, clock: Clock, leak: float, report_s: float) -> None:
-        self._clock, self._leak, self._report_s = clock, leak, report_s
+    def __init__(self, clock: Clock, report_s: float) -> None:
+        self._clock, self._report_s = clock, report_s
         self._report, self._report_at_s = Timer(), math.inf
         self.active: dict[Flow, None] = {}
         self._settled_s = self.changed_s = 0.0
@@ -99,7 +100,7 @@ class Flows:
         for flow in done:
             del self.active[flow]
         before = {flow: flow.bytes_s for flow in self.active if flow.on_rate}
-        share_by_rank(list(self.active), self._leak, self._clock.now_s)
+        share_by_rank(list(self.active), self._clock.now_s)
         if any(flow.on_progress for flow in self.active):
             self._report_after(self._report_s)
         next_s = min((flow.left_bytes / flow.bytes_s for flow in self.active if flow.bytes_s), default=math.inf)
@@ -128,7 +129,7 @@ class Flows:
 
 
 def _given_up(rescues: list[tuple[Flow, Rank]], now_s: float) -> set[Flow]:
-    """Where a store cannot serve all rescues in time, it leaves those with the least at stake for each byte to the last."""
+    """Where a store cannot serve all rescues in time, those with least at stake for each byte go last."""
     kept: dict[Pipe, dict[Flow, float]] = {}
     given_up = set()
     for flow, rank in sorted(rescues, key=lambda each: each[1].due_s):
@@ -147,18 +148,22 @@ def _in_turns(flows: list[Flow], now_s: float) -> list[list[Flow]]:
     rescues = [(flow, rank) for flow, rank in ranked if rank.urgency == Urgency.RESCUE and rank.due_s < math.inf]
     late = _given_up(rescues, now_s) if len(rescues) > 1 else set()
     places = {
-        flow: (rank.urgency, flow in late, -rank.worth_s if flow in late else rank.due_s, -1 if flow.is_write else age)
+        flow: (
+            rank.urgency,
+            flow in late,
+            -rank.worth_s if flow in late else rank.due_s,
+            -1 if flow.is_write and not rank.worth_s else age,
+        )
         for age, (flow, rank) in enumerate(ranked)
     }
     return [list(turn) for _, turn in itertools.groupby(sorted(places, key=places.__getitem__), places.__getitem__)]
 
 
-def share_by_rank(flows: list[Flow], leak: float, now_s: float = 0.0) -> None:
-    """No priority is perfect: the share `leak` of each pipe is kept for the turn that is last in line there."""
+def share_by_rank(flows: list[Flow], now_s: float = 0.0) -> None:
     messages, turns = [flow for flow in flows if flow.rank is None], _in_turns(flows, now_s)
     transfers = [flow for turn in turns for flow in turn]
     last = {pipe: turn for turn in turns for flow in turn for pipe in flow.pipes}
-    spare = {pipe: pipe.bytes_s * (1 - leak * (pipe in last)) for flow in flows for pipe in flow.pipes}
+    spare = {pipe: pipe.bytes_s * (1 - pipe.leak * (pipe in last)) for flow in flows for pipe in flow.pipes}
 
     def speed_up(flow: Flow) -> None:
         more_bytes_s = flow.most_bytes_s - flow.bytes_s
@@ -174,7 +179,7 @@ def share_by_rank(flows: list[Flow], leak: float, now_s: float = 0.0) -> None:
     share_fairly(messages, spare)
     for turn in turns:
         for pipe in {pipe: None for flow in turn for pipe in flow.pipes if last[pipe] is turn}:
-            spare[pipe] += leak * pipe.bytes_s
+            spare[pipe] += pipe.leak * pipe.bytes_s
         if len(turn) == 1:
             speed_up(turn[0])
         else:

@@ -32,7 +32,9 @@ class Outputs:
             world.clock.after(world.costs.finish_s, world.send, [home], counted)
 
         if target and job.member.output_bytes:
-            world.transfer(home, target, job.last_output_bytes(target), Rank(Urgency.RESTART), copied)
+            world.transfer(
+                home, target, job.last_output_bytes(target), Rank(Urgency.RESTART, world.clock.now_s), copied
+            )
         else:
             copied()
 
