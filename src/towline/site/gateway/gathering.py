@@ -5,8 +5,11 @@ ever, so that mark is taken away when it is not reached in about twice the expec
 """
 
 import contextlib
+import fcntl
 import math
 import socket
+import sys
+import termios
 
 GATHERED_BYTES = 512 << 10
 _AFTER_BYTES = 2 << 20  # that have passed without a pause
@@ -20,22 +23,32 @@ class Gathering:
     def __init__(self, sock: socket.socket) -> None:
         self._sock = sock
         self._run_bytes, self._passed_at_s = 0, -math.inf
+        self._since_bytes, self._since_s = 0, 0.0  # what has passed since the mark was last set
         self.until_s = math.inf  # when to call `stop`
 
     def note_passed(self, size_bytes: int, now_s: float) -> bool:
-        """Returns whether the next bytes are left to gather."""
-        took_s, self._passed_at_s = now_s - self._passed_at_s, now_s
-        self._run_bytes = size_bytes + (self._run_bytes if took_s < _PAUSE_S else 0)
-        if self._run_bytes < _AFTER_BYTES:
+        """Returns whether the next bytes are left to gather. Those that have gathered go first, however many passes."""
+        if now_s > self._passed_at_s + _PAUSE_S:
+            self._run_bytes, self._since_bytes, self._since_s = 0, 0, now_s
+        self._run_bytes, self._since_bytes = self._run_bytes + size_bytes, self._since_bytes + size_bytes
+        self._passed_at_s = now_s
+        if self._run_bytes < _AFTER_BYTES or self._unread_bytes() > size_bytes // 2:
+            self.stop()
             return False
         if self.until_s == math.inf:
             self._set_mark(GATHERED_BYTES)
-        self.until_s = now_s + min(max(2 * took_s * GATHERED_BYTES / size_bytes, _LEAST_WAIT_S), _MOST_WAIT_S)
+        expected_s = (now_s - self._since_s) * GATHERED_BYTES / self._since_bytes
+        self.until_s = now_s + min(max(2 * expected_s, _LEAST_WAIT_S), _MOST_WAIT_S)
+        self._since_bytes, self._since_s = 0, now_s
         return True
 
+    def _unread_bytes(self) -> int:
+        return int.from_bytes(fcntl.ioctl(self._sock, termios.FIONREAD, bytes(4)), sys.byteorder)
+
     def stop(self) -> None:
-        self.until_s = math.inf
-        self._set_mark(1)
+        if self.until_s < math.inf:
+            self.until_s = math.inf
+            self._set_mark(1)
 
     def _set_mark(self, size_bytes: int) -> None:
         with contextlib.suppress(OSError):  # it has been closed

@@ -1,12 +1,14 @@
 """Moves bytes between pairs of sockets with `splice`, so that they seldom enter Python.
 
 A pump has one pipe, which it always leaves empty: what a socket will not take yet is copied out. An account's pipes
-have an allowance, commonly 64 MB, past which each new one, a rank's stdout included, gets two pages.
+have an allowance, commonly 64 MB, past which each new one, a rank's stdout included, gets two pages. A pump
+that is refused a large pipe copies the bytes instead, which is far cheaper than splicing two pages at a time.
 """
 
 import contextlib
 import fcntl
 import logging
+import mmap
 import os
 import queue
 import select
@@ -47,6 +49,8 @@ class Pump:
         self._epoll = select.epoll()
         self._ends: dict[int, _End] = {}
         self._outlet, self._inlet = os.pipe()
+        self._is_pipe_large = False
+        self._buffer = memoryview(mmap.mmap(-1, _PIPE_BYTES, mmap.MAP_PRIVATE))  # it takes no memory until it is used
         self._arrivals: queue.SimpleQueue[tuple[_End, _End]] = queue.SimpleQueue()
         self._held: dict[_End, None] = {}  # they have bytes that their flows may not write yet
         self._retry_at_s = 0.0
@@ -61,6 +65,7 @@ class Pump:
             (favour_throughput if sock in flows and not flows[sock].is_paced else favour_bursts)(sock)
         with contextlib.suppress(PermissionError):  # past the account's allowance; the next pair tries again
             fcntl.fcntl(self._inlet, fcntl.F_SETPIPE_SZ, _PIPE_BYTES)
+            self._is_pipe_large = True
         self._arrivals.put((_End(first, flows.get(second), bool(flows)), _End(second, flows.get(first), bool(flows))))
         os.eventfd_write(self._doorbell, 1)
 
@@ -128,21 +133,42 @@ class Pump:
         """Moves what has arrived at this end. Returns False if the end's flow may write nothing now."""
         if not (most_bytes := min(end.flow.outflow.allowance(end.flow), _PIPE_BYTES) if end.flow else _PIPE_BYTES):
             return False
-        if not (piped_bytes := os.splice(end.fd, self._inlet, most_bytes, flags=_FLAGS)):
+        if self._is_pipe_large:
+            size_bytes = os.splice(end.fd, self._inlet, most_bytes, flags=_FLAGS)
+            pass_on = self._empty_pipe
+        else:
+            size_bytes = end.sock.recv_into(self._buffer, most_bytes)
+            pass_on = self._empty_buffer
+        if not size_bytes:
             end.finished = True
             end.other.sock.shutdown(socket.SHUT_WR)
             return True
         if end.flow:
-            end.flow.outflow.note_written(end.flow, piped_bytes)
-        if end.gathering and end.gathering.note_passed(piped_bytes, now_s()):
-            self._gathering.add(end.gathering)
+            end.flow.outflow.note_written(end.flow, size_bytes)
         try:
-            while piped_bytes:
-                piped_bytes -= os.splice(self._outlet, end.other.fd, piped_bytes, flags=_FLAGS)
+            pass_on(end, size_bytes)
         finally:
-            if piped_bytes:
-                end.pending = memoryview(os.read(self._outlet, piped_bytes))
+            if end.gathering and end.gathering.note_passed(size_bytes, now_s()):
+                self._gathering.add(end.gathering)
+            elif end.gathering:
+                self._gathering.discard(end.gathering)
         return True
+
+    def _empty_pipe(self, end: _End, size_bytes: int) -> None:
+        try:
+            while size_bytes:
+                size_bytes -= os.splice(self._outlet, end.other.fd, size_bytes, flags=_FLAGS)
+        finally:
+            if size_bytes:
+                end.pending = memoryview(os.read(self._outlet, size_bytes))
+
+    def _empty_buffer(self, end: _End, size_bytes: int) -> None:
+        unsent = self._buffer[:size_bytes]
+        try:
+            unsent = unsent[end.other.sock.send(unsent) :]
+        finally:
+            if unsent:
+                end.pending = memoryview(bytes(unsent))
 
     def _watch(self, one: _End) -> None:
         done = one.finished and one.other.finished
