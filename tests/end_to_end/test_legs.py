@@ -15,7 +15,7 @@ def test_legs_of_a_program_that_no_image_can_hold_give_the_files_of_a_shell_loop
     leg, legs = [sys.executable, "legs.py", "20"], []
     gates = [tmp_path / "shared" / f"gate{number}" for number in range(3)]
     for gate in gates:
-        options = ["--checkpoint", "files", "--time", "10s", "-n", 2, "--env", f"GATE={gate}"]
+        options = ["--checkpoint", "files", "--time", "10s", "-n", 2, "--ranks-per-cell", 1, "--env", f"GATE={gate}"]
         options += [f"--input-from={job}:*" for job in legs[-1:]]
         legs.append(lab.towline("submit", *options, "--", *leg, cwd=inputs).stdout.strip())
     with Client(lab.home) as client:
