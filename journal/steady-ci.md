@@ -36,7 +36,9 @@ A time-out of `pytest-timeout` is an exception, which a task can swallow, and py
 | A moved etcd replica | **The product's.** The leader judged the replica gone, read the pair, and removed the replica though it had been promoted meanwhile. It cost a second join. | It judges again after the read. `test_pairing.py` failed before. |
 | `test_server_lists.py`, 1 of 32 | The servers at one site were restarted first, and learned of the new server before its neighbour had forgotten it. The first guess, that a slow server got no chunks, was wrong: both had theirs. | The order of the restarts |
 | `test_clocks_of_legs.py` | The lab steps a new process's clock only once it has found it, by polling. | The script waits for the step, and dates one file by another. |
-| `test_cycles.py`, and five like it | A job of 7.5 s ended before the kill. | It waits for a file. |
+| `test_cycles.py`, and seven like it | A job of 7.5 s ended before the kill. | It waits for a file. |
+| The steered campaign | The checker demanded two copies of a job's submitted inputs just after they had been replaced by those with another job's files, and rightly collected. | The checker follows the status. It finds nothing in the failed run's record. |
+| Real verbs in an emulated guest | A wait of 60 s ran out at a load of about 90. | Limits that allow for emulation |
 | One-sided calls in `fabric/` | It ran out of its 60 s at a load of about 120. | `Patience` |
 | "changed while it was being read", four times | A new hard link moves a file's change time. `perf record` links the libraries that it sees into its cache. The upgrade tests could do that to each other's releases. | Libraries that ranks load are copied. |
 | The three comparisons with a real Slurm | In earlier runs Slurm itself hung, or spread tasks otherwise, on a busy machine. | Its answers are kept, by the hash of the question. Towline's side runs as before. |

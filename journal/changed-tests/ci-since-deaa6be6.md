@@ -15,3 +15,7 @@
 | `store/test_server_lists.py` | Restarts the servers in another order | As strict |
 | `simulation/users.py` | A user stops polling a job that the test has removed. | As strict for every other job |
 | `install/test_level_names.py` | Level 6 is now that of a release. | As strict |
+| `promises/checker.py` | A job's submitted inputs need two copies only until its status shows those that have gained other jobs' files. | Allows one thing more, which the product always did: the first root is never read again. The new root is audited as before. |
+| `pilot/test_steps.py`, a step with a failed task | The step lasts until three cuts have met it. | Stricter |
+| `network/test_verbs.py` | Waits in the emulated guest may take ten times as long. | They only end a hang. |
+| `known_issues/test_outages.py` | One job waits for a file, and three coordinators are killed in another order. | As strict |

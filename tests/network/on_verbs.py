@@ -8,6 +8,7 @@ from pathlib import Path
 
 from tests.network.campaign import build, until_carried
 from tests.network.stale_sender import send_as_rank_0
+from tests.support import mesh as meshes
 from tests.support.memory_store import MemoryStore
 from tests.support.mesh import Mesh, spec_of
 from towline.pilot.fabric.network.choice import choose_network
@@ -51,4 +52,5 @@ async def main(path):
 
 
 if __name__ == "__main__":
+    meshes.PATIENCE_S *= 10  # the guest's processors are emulated
     asyncio.run(main(Path(tempfile.mkdtemp())))

@@ -111,9 +111,16 @@ async def test_a_failed_step_gives_its_status_to_the_script(two_sites, tmp_path)
     assert "./absent: No such file or directory" in stderr
 
 
-async def test_a_step_with_a_failed_task_can_still_be_moved(two_sites):
-    script = "srun sh -c '[ $PMI_RANK = 1 ] && exit 4; for i in $(seq 10); do sleep 0.1; done; echo done'; echo $?"
-    exited, widths = await through_restarts(two_sites, await batch(two_sites, 3, script), seed=4)
+async def test_a_step_with_a_failed_task_can_still_be_moved(two_sites, tmp_path):
+    gate, seen = tmp_path / "gate", []
+
+    def open_gate(width):
+        seen.append(width)
+        if seen.count(1) > 2:
+            gate.touch()
+
+    script = f"srun sh -c '[ $PMI_RANK = 1 ] && exit 4; until [ -e {gate} ]; do sleep 0.1; done; echo done'; echo $?"
+    exited, widths = await through_restarts(two_sites, await batch(two_sites, 3, script), seed=4, on_cut=open_gate)
     assert (exited.failure, await two_sites.printed(exited)) == (None, "done\ndone\n4\n")
     assert widths.count(1) > 1
 

@@ -282,10 +282,13 @@ class JobRules:
     def _kept_until_s(self, audit):
         """When the root was last known to be one that must be kept."""
         shown = [each for each in self.seen if _root(each.status) == audit.root]
+        sent = [each for each in self.seen if _root(each.status, "inputs") == audit.root]
         kept = 1 if audit.what == "checkpoint" and self._has_made_room(_newest(shown[0].status)) else 2
         for each in self.seen:
             if audit.what != "output" and each.status["state"] in ENDED:
                 return each.unchanged_until_s
+            if audit.what == "inputs" and sent and each.at_s > sent[-1].at_s and _root(each.status, "inputs"):
+                return each.unchanged_until_s  # they have gained the files of the jobs that it needs
             if (
                 audit.what == "checkpoint"
                 and is_delivering(each.status)
@@ -415,8 +418,8 @@ def _by_peer(history, kinds):
     return messages
 
 
-def _root(status):
-    return (status.get("snapshot") or {}).get("root")
+def _root(status, of="snapshot"):
+    return (status.get(of) or {}).get("root")
 
 
 def _newest(status, key="checkpoints", number="number"):

@@ -319,3 +319,13 @@ def test_a_refusal_that_states_a_fact_must_be_true(code, state, more, faults, is
 def test_a_quota_excuses_only_a_cancel_that_says_that_it_has_lost_work(work_lost, owed):
     answer = Event(action="cancel", state="cancelled", partial=False, work_lost=work_lost, asked_s=2.1, at_s=3)
     assert owed_steps(record_of({"quota": [Event()]}), answer, [process(1, "p")]) == owed
+
+
+@pytest.mark.parametrize(
+    ("root", "at_s", "is_breach"), [("sent", 19, True), ("sent", 25, False), ("gathered", 25, True)]
+)
+def test_submitted_inputs_need_two_copies_until_those_with_other_jobs_files_replace_them(root, at_s, is_breach):
+    statuses = [seen(11, "queued", inputs={"root": "sent"}), seen(21, "running", inputs={"root": "gathered"})]
+    (audit := audit_of(root, at_s)).what = "inputs"
+    record = record_of({"audited": [audit], "status": statuses, "listed": [Event(asked_s=99)]})
+    assert any(rules_for(record).durable()) == is_breach

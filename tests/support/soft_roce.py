@@ -32,6 +32,7 @@ $mount -t 9p -o trans=virtio,msize=512000 exchange /root/run/exchange
 echo $? >/root/run/exchange/status
 /busybox poweroff -f
 """
+LIMIT_S = 1200
 _SCRIPT = """set -e
 export PATH=/usr/sbin:/usr/bin HOME=/run/tmp TMPDIR=/run/tmp
 ip link set lo up
@@ -74,8 +75,8 @@ def _first_file_system(top):
     ).stdout
 
 
-def run_in_guest(command, limit_s=570):
-    """Returns the command's exit status and its output. The limit is below pytest's, so a hang shows the console."""
+def run_in_guest(command, limit_s=LIMIT_S):
+    """Returns the command's exit status and its output. A guest that outlasts the limit shows its console."""
     with tempfile.TemporaryDirectory() as name:
         work = Path(name)
         (work / "initrd").write_bytes(_first_file_system(work / "first"))
