@@ -39,6 +39,8 @@ A time-out of `pytest-timeout` is an exception, which a task can swallow, and py
 | `test_cycles.py`, and seven like it | A job of 7.5 s ended before the kill. | It waits for a file. |
 | The steered campaign | The checker demanded two copies of a job's submitted inputs just after they had been replaced by those with another job's files, and rightly collected. | The checker follows the status. It finds nothing in the failed run's record. |
 | Real verbs in an emulated guest | A wait of 60 s ran out at a load of about 90. | Limits that allow for emulation |
+| Stock Intel MPI in `test_habits.py` | It hung in two cases in each of nine runs on one machine, with no part of Towline. Choosing other algorithms did not help, and the cause is unknown. | Only Towline runs those cases. |
+| `test_slow_gateway.py` | It copied until a copy happened to take the slow gateway, and none did in 120 s. | The gateway that is taken first is the slow one. |
 | One-sided calls in `fabric/` | It ran out of its 60 s at a load of about 120. | `Patience` |
 | "changed while it was being read", four times | A new hard link moves a file's change time. `perf record` links the libraries that it sees into its cache. The upgrade tests could do that to each other's releases. | Libraries that ranks load are copied. |
 | The three comparisons with a real Slurm | In earlier runs Slurm itself hung, or spread tasks otherwise, on a busy machine. | Its answers are kept, by the hash of the question. Towline's side runs as before. |

@@ -19,4 +19,5 @@
 | `pilot/test_steps.py`, a step with a failed task | The step lasts until three cuts have met it. | Stricter |
 | `network/test_verbs.py` | Waits in the emulated guest may take ten times as long. | They only end a hang. |
 | `known_issues/test_outages.py` | One job waits for a file, and three coordinators are killed in another order. | As strict |
-| `other_mpis/test_habits.py` | Two cases are no longer run under stock Intel MPI, which hangs in them on some processors. | Towline still runs both. |
+| `other_mpis/test_habits.py` | Two cases are no longer run under stock Intel MPI, which hangs in them on some machines. | Towline still runs both. |
+| `store/test_slow_gateway.py` | The gateway that a copy takes first is the slow one. | Stricter: every run meets it at once. |

@@ -35,7 +35,7 @@ CASES = {
 # The library itself hangs or crashes in these, or may: Open MPI does if a collective outlasts its communicator.
 NOT_UNDER_STOCK = {
     "mpich": ["epochs"],
-    "intel": ["unreceived", "in_turn", "empty_blocks"],  # it chooses its collectives by the kind of processor
+    "intel": ["unreceived", "in_turn", "empty_blocks"],  # the last two only on some machines
     "openmpi4": ["callbacks", "early_free", "empty_blocks"],
     "openmpi5": ["callbacks", "early_free"],
 }

@@ -38,13 +38,16 @@ async def crawling(gateway, top, holds_back):
 
 
 async def test_a_copy_does_not_wait_for_the_connections_that_crawl(tmp_path):
-    """One gateway holds all back, for less than this lease."""
-    stores, held_back = Stores(tmp_path, servers=1, gateways=2, lease_s=600), asyncio.Event()
-    slow = crawling(stores.home.deployment.sites["a"].gateways[1], tmp_path, lambda: held_back.set() or True)
-    async with slow, stores, asyncio.timeout(120):
-        while not held_back.is_set():
-            root, chunks = await write(stores.client("a"), "a", sizes=[MAX_CHUNK_BYTES] * 12)
-            await stores.admin().make_durable(root, "b", ["a"])
+    """The gateway that it takes first holds all back, for less than this lease."""
+    stores, taken = Stores(tmp_path, servers=1, gateways=2, lease_s=600), []
+    one, other = (
+        crawling(gateway, tmp_path, lambda index=index: taken.append(index) or taken[0] == index)
+        for index, gateway in enumerate(stores.home.deployment.sites["a"].gateways)
+    )
+    async with one, other, stores, asyncio.timeout(120):
+        root, chunks = await write(stores.client("a"), "a", sizes=[MAX_CHUNK_BYTES] * 12)
+        await stores.admin().make_durable(root, "b", ["a"])
+        assert set(taken) == {0, 1}
         stores.kill("a", 0)
         await assert_readable(stores.client("b"), chunks)
 
