@@ -4,6 +4,7 @@ import pytest
 
 from towline.protocol.store import Hold, Keep
 from towline.store.api import MAX_CHUNK_BYTES, StoreError
+from towline.store.fleet import Fleet
 
 CUT = Hold("1", 1, 1)
 SIZES = (0, 1, 5000, 200_000, 300_000, 1 << 20, MAX_CHUNK_BYTES, 70_000, 150_000, 160_000, 170_000, 180_000)
@@ -35,3 +36,10 @@ def keeping(roots=(), holds=()):
         return Keep(roots=list(roots), holds=list(holds))
 
     return keep
+
+
+async def holder_of(stores, site, digest):
+    """The index of the one server that has it. A copy goes to whichever servers are free."""
+    servers = stores.closing(Fleet(stores.network("proxy", site))).servers(site)
+    [index] = [server.index for server in servers if await server.get([digest])]
+    return index

@@ -6,7 +6,7 @@ import threading
 import msgspec
 import pytest
 
-from tests.store.steps import CUT, SIZES, assert_readable, failure, keeping, write
+from tests.store.steps import CUT, SIZES, assert_readable, failure, holder_of, keeping, write
 from tests.store.test_ownership import store_with_roots
 from tests.support.full_store import chunks_worth_after_a_collection
 from tests.support.stores import Stores
@@ -269,13 +269,13 @@ async def test_a_newer_releases_manifest_stops_collection_and_is_neither_lost_no
 
 
 async def test_a_server_that_misses_a_collection_is_not_taken_for_damage(stores):
-    admin, (root, _) = stores.admin(), await write(stores.client("a"), "a", sizes=SIZES * 4)
+    admin, (root, chunks) = stores.admin(), await write(stores.client("a"), "a", sizes=SIZES * 4)
     await admin.make_durable(root, "b", ["a"])
     keep = keeping([Stored(root=root, sites=["a", "b"])])
-    stores.kill("b", 0)
+    stores.kill("b", struck := await holder_of(stores, "b", next(iter(chunks))))
     collected = await admin.collect("b", keep)
     assert (collected.incomplete, collected.doubtful, collected.partial) == ([], [root], True)
-    await stores.start("b", 0)
+    await stores.start("b", struck)
     assert (await admin.collect("b", keep)).whole == [root]
 
 

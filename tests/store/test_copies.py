@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from tests.store.steps import CUT, SIZES, assert_readable, failure, keeping, write
+from tests.store.steps import CUT, SIZES, assert_readable, failure, holder_of, keeping, write
 from tests.support.stores import Stores
 from towline.protocol.jobs import Stored
 from towline.store.api import MAX_CHUNK_BYTES
@@ -111,25 +111,27 @@ def flip_a_bit(blob, *, silently=False):
 @pytest.mark.parametrize("damage", ["rewritten", "deleted", "empty disk", "older disk", "index", "wiped while running"])
 async def test_damage_is_found_and_repaired(stores, damage, tmp_path):
     admin = stores.admin()
-    shutil.copytree(stores.path("b", 0), tmp_path / "older")
+    for index in (0, 1):
+        shutil.copytree(stores.path("b", index), tmp_path / f"older-{index}")
     root, chunks = await write(stores.client("a"), "a", sizes=SIZES + (100, 140_000) * 20)
     await admin.make_durable(root, "b", ["a"])
+    struck = await holder_of(stores, "b", next(digest for digest, data in chunks.items() if len(data) == 100))
     if damage == "rewritten":
         flip_a_bit(stores.blobs("b")[0])
     elif damage == "deleted":
         stores.blobs("b")[0].unlink()
     elif damage == "wiped while running":
-        shutil.rmtree(stores.path("b", 0))
+        shutil.rmtree(stores.path("b", struck))
     else:
-        stores.kill("b", 0)
+        stores.kill("b", struck)
         if damage == "index":
-            for file in stores.path("b", 0).glob("index.*"):
+            for file in stores.path("b", struck).glob("index.*"):
                 file.write_bytes(b"rubbish" * 1000)
         else:
-            shutil.rmtree(stores.path("b", 0))
+            shutil.rmtree(stores.path("b", struck))
         if damage == "older disk":
-            shutil.copytree(tmp_path / "older", stores.path("b", 0))
-        await stores.start("b", 0)
+            shutil.copytree(tmp_path / f"older-{struck}", stores.path("b", struck))
+        await stores.start("b", struck)
     keep = keeping([Stored(root=root, sites=["a", "b"])])
     async with asyncio.timeout(60):
         while (collected := await admin.collect("b", keep)).partial:  # no verdict until the server is back

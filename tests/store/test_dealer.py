@@ -213,6 +213,7 @@ def test_a_copy_fails_only_when_every_target_is_full(sites):
 def test_what_a_node_waits_for_is_dealt_to_that_node(sites):
     want = sites.want(64)
     awaited = list(want.missing)[::3]
+    sites.hosts["b"][5].bytes_s *= 10  # the node has a card of its own
     sites.dealer.await_at(Carrier(sites.hosts["b"][5], "node"), awaited)
     sites.run()
     carried = [digest for share in sites.dealt if share.carrier == "node" for digest in share.sizes]

@@ -356,7 +356,8 @@ def test_an_index_of_an_earlier_release_opens_on_a_full_disk(tmp_path):
 
 async def test_a_server_that_cannot_read_what_it_writes_takes_no_copies_until_it_can(tmp_path, reads):
     async with Stores(tmp_path / "home", servers=2) as stores:
-        admin, (root, _) = stores.admin(), await write(stores.client("a"), "a", sizes=[200_000] * 30)
+        upload = Hold.of_upload("inputs")  # which both servers at a take, and so both at b
+        admin, (root, _) = stores.admin(), await write(stores.client("a"), "a", upload, [200_000] * 30)
         reads.fail_reads(stores.path("b", 1) / "chunks")
 
         async def is_well():

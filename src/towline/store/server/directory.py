@@ -18,8 +18,8 @@ from towline.store.fleet import Fleet
 
 _MOST_REMEMBERED = 1 << 17
 _FOLLOW_S = 1.0  # the longest that one request for news waits, and that a server follows after its last caller
-_FOLLOW_GAP_S, _LOOK_GAP_S = 0.002, 0.02  # for each server of the site, so that a larger one makes no more calls
-_LOOK_AGAIN_S = 1.0
+_FOLLOW_GAP_S, _LOOK_GAP_S = 0.008, 0.04  # for each server of the site, so that a larger one makes no more calls
+_LOOK_AGAIN_S = 3.0
 
 Places = dict[Digest, tuple[int, int]]  # the server's number, and the size
 
@@ -63,7 +63,7 @@ class Directory:
         self._fleet, self._site = fleet, site
         self._heard = Additions()
         self._unasked: dict[Digest, None] = {}
-        self._asked_s: OrderedDict[Digest, float] = OrderedDict()  # within the last second, the oldest first
+        self._asked_s: OrderedDict[Digest, float] = OrderedDict()  # lately, the oldest first
         self._awaited: dict[object, list[Digest]] = {}  # by request
         self._needed_until_s = 0.0
         self._following: asyncio.Task[None] | None = None
@@ -129,6 +129,6 @@ class Directory:
             for batch in batches(due, MAX_DIGESTS):
                 self._heard.note(await self._ask_all(list(batch)))
             await asyncio.sleep(_LOOK_GAP_S * len(self._fleet.servers(self._site)) if due else 0)
-            await self._has_unasked.until(lambda: self._unasked, _LOOK_AGAIN_S / 4)
+            await self._has_unasked.until(lambda: self._unasked, _FOLLOW_S / 2)
         self._unasked = {}
         self._asked_s.clear()

@@ -8,6 +8,7 @@
    dealt again, and the first to arrive are taken.
 """
 
+import functools
 import itertools
 import math
 from collections import OrderedDict, defaultdict
@@ -16,6 +17,7 @@ from collections.abc import Callable, Iterable, Sequence
 from towline.host.clock import now_s
 from towline.protocol.base import Digest
 from towline.protocol.store import BULK_BYTES, MAX_DIGESTS
+from towline.protocol.transfers import Urgency
 from towline.store.api import MAX_CHUNK_BYTES, StoreError
 from towline.store.fleet import Fleet, worst
 from towline.store.remote import Server
@@ -37,6 +39,11 @@ _WELL = (False, False, False, False)
 def nearness(source: Server, target: Server, sources: int, targets: int) -> int:
     """0 for the source's first choice of targets, 1 for its second, and so on."""
     return (source.index - target.index) % min(sources, targets)
+
+
+def _outranks(want: Want, share: Share) -> bool:
+    """Whether gateways would hold that fetch back for one of this want's. They know only whether somebody waits."""
+    return want.transfer.urgency <= Urgency.MOVE < share.urgency
 
 
 def _is_in_trouble(server: Server) -> bool:
@@ -158,8 +165,8 @@ class Dealer:
             ]
             best = min(map(health.__getitem__, willing), default=_WELL)
             targets = [each for each in willing if health[each] == best and each not in stalled]
-            while sources and targets:  # in rounds, so that the sources advance together
-                for source in sorted(sources, key=lambda each: len(self._load(each, each.site).moving)):
+            while sources and targets:  # in rounds, and the source that would end last goes first
+                for source in sorted(sources, key=functools.partial(self._backlog_s, want), reverse=True):
                     able = [each for each in targets if each is not want.failed_ways.get(source)] or targets
                     if source in small:
                         share = self._deal_small(want, source, able)
@@ -170,12 +177,15 @@ class Dealer:
                         sources.remove(source)
         return dealt
 
+    def _backlog_s(self, want: Want, source: Server) -> float:
+        return want.queues[source].size_bytes / (self._load(source, source.site).bytes_s or 1.0)
+
     def _has_place(self, load: Load, want: Want) -> bool:
-        """Less urgent work does not count, as a gateway may be holding it back.
+        """Fetches that a gateway may be holding back do not count.
 
         A host whose fetches all crawl gets one more, which shows whether it is the slow end.
         """
-        rivals = [share for share in load.moving if share.urgency <= want.transfer.urgency]
+        rivals = [share for share in load.moving if not _outranks(want, share)]
         if len(rivals) != (places := load.places) or now_s() < load.slow_until_s:
             return len(rivals) < places
         return all(share.crawls_beside(self._links[share.source.site].bytes_s) for share in rivals)
@@ -212,7 +222,7 @@ class Dealer:
         else:
             return None
         # Towards the end the fetches shrink, so that the streams finish together.
-        most_bytes = min(most_bytes, max(MAX_CHUNK_BYTES, len(queue.sizes) * MAX_CHUNK_BYTES // at_source.places))
+        most_bytes = min(most_bytes, max(MAX_CHUNK_BYTES, queue.size_bytes // at_source.places))
         sizes = self._next_chunks(queue, most_bytes, lambda digest: carrier_of(digest) == carrier)
         return self._begin(want, source, target, carrier.name if carrier else "", sizes, is_small=False)
 
@@ -350,7 +360,7 @@ class Dealer:
         for share in [share for share in self.shares if not share.is_released]:
             if not (wants := {want for digest in share.sizes for want in self.wanting(digest)}):
                 continue
-            is_outranked = any(want.transfer.urgency < share.urgency for want in wants)
+            is_outranked = any(_outranks(want, share) for want in wants)
             if share.is_moving and _is_in_trouble(share.source):
                 self._release(share, share.source)
             elif (_is_in_trouble(share.target) or self._holds_up(share, wants)) and self._has_stand_in(share):

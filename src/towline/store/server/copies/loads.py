@@ -12,7 +12,7 @@ if TYPE_CHECKING:
 
 TELLING_BYTES = MAX_CHUNK_BYTES // 4  # a smaller fetch says nothing of a rate
 _MOST_BYTES = 8 * MAX_CHUNK_BYTES  # in one fetch
-_LEAST_PLACES, _USUAL_PLACES, _MOST_PLACES = 2, 4, 24
+_LEAST_PLACES, _USUAL_PLACES, _MOST_PLACES = 3, 4, 24
 _QUEUED_S, _QUEUED_ROUND_TRIPS = 0.3, 2
 _STREAM_BYTES_S, _STREAM_WINDOW_BYTES = 80e6, 2 << 20  # what one stream is trusted to carry, and to have in flight
 _RATE_MEMORY_S = 1.5
@@ -63,9 +63,9 @@ class Load(Rate):
 
     @property
     def places(self) -> int:
-        """Four streams, and more for a high rate, so that none has to be fast. A slow host gets only two."""
+        """Four streams, and more for a high rate, so that none has to be fast. A slow host gets only three."""
         if not self.bytes_s:
-            return max(_USUAL_PLACES, self._paced_places or 0)
+            return max(_LEAST_PLACES, self._paced_places or 0)
         stream_bytes_s = min(_STREAM_BYTES_S, _STREAM_WINDOW_BYTES / max(self._route.rtt_s, 1e-6))
         streams = min(_USUAL_PLACES + self.bytes_s / stream_bytes_s, _MOST_PLACES)
         places = max(_LEAST_PLACES, round(min(streams, self._window_bytes / MAX_CHUNK_BYTES)))

@@ -40,7 +40,7 @@ from towline.store.server.line import Line
 
 _MOST_OFFERED = 1 << 20  # an offer is dropped while so many chunks are wanted
 _REVIEW_S = 0.25
-_SURVEY_GAP_S = 0.004  # for each other server of the site, so that a larger site makes no more calls a second
+_SURVEY_GAP_S = 0.015  # for each other server of the site, so that a larger site makes no more calls a second
 _AWAITED_PACK_S, _PACK_S = 0.1, 2.0  # how long a pack stays open, if ranks may be filled from it, and otherwise
 
 log = logging.getLogger(__name__)

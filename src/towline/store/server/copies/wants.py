@@ -34,6 +34,7 @@ class Queue:
     """What one want has yet to fetch from one source, in order."""
 
     sizes: OrderedDict[Digest, int] = field(default_factory=OrderedDict)
+    size_bytes: int = 0
     whole_bytes: int = 0  # of all that has ever been found there
 
 
@@ -79,14 +80,17 @@ class Want:
         del self.missing[digest], self.homeless[digest]
 
     def enqueue(self, digest: Digest, *, first: bool = False) -> None:
-        if (holder := self.missing[digest]) and digest not in (sizes := self.queues[holder.server].sizes):
-            sizes[digest] = holder.size_bytes
-            sizes.move_to_end(digest, last=not first)
+        if (holder := self.missing[digest]) and digest not in (queue := self.queues[holder.server]).sizes:
+            queue.sizes[digest] = holder.size_bytes
+            queue.sizes.move_to_end(digest, last=not first)
+            queue.size_bytes += holder.size_bytes
             self.queued_bytes += holder.size_bytes
 
     def dequeue(self, digest: Digest) -> None:
         if holder := self.missing.get(digest):
-            self.queued_bytes -= self.queues[holder.server].sizes.pop(digest, 0)
+            size_bytes = (queue := self.queues[holder.server]).sizes.pop(digest, 0)
+            queue.size_bytes -= size_bytes
+            self.queued_bytes -= size_bytes
 
     def held_by(self, source: Server) -> list[Digest]:
         return [digest for digest, holder in self.missing.items() if holder and holder.server is source]
