@@ -129,6 +129,18 @@ def test_departures_are_brought_forward_when_the_storage_slows(bytes_s):
     assert bool({cut.job for cut in parked(orders)} - set("12")) == (bytes_s < GB)
 
 
+def test_a_write_that_has_no_rate_yet_is_not_taken_for_a_sign_of_full_storage():
+    scene = Scene("12345678", ends_in_s=2000)
+    scene.run(1400)
+    scene.run(0, *(scene.running("a", job, ends_in_s=30, warned=True) for job in "123456"))
+    storage = scene.scheduler.state.sites["a"].storage
+    believed_bytes_s = storage.bytes_s
+    for job in "23456":
+        scene.write_at("1" + job, 0.7 * believed_bytes_s, 1)
+        scene.write_at("1", 0.7 * believed_bytes_s, 3)
+    assert storage.bytes_s == believed_bytes_s
+
+
 def test_a_job_that_left_too_early_runs_on_once_the_storage_has_recovered():
     scene = Scene("12345678", ends_in_s=2000)
     scene.run(1400)

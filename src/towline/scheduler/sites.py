@@ -246,11 +246,15 @@ class Transfer:
     left_bytes: float
     began_s: float
     is_served: bool
-    most_bytes_s: float = math.inf  # that it could take
+    most_bytes_s: float = math.inf  # that it could take. If that would fill the storage, it shows when that slows
     bytes_s: float = 0.0
     heard_s: float = -math.inf
+    reports: int = 0
 
     def note(self, now_s: float, news: TransferProgressed) -> None:
+        self.reports += 1
+        if self.reports == 1 and not news.is_served:
+            return  # it takes two reports to show a rate, so this one may not be waiting at all
         self.bytes_s, self.is_served, self.heard_s = news.bytes_s * news.is_served, news.is_served, now_s
         self.left_bytes = max(self.size_bytes - news.done_bytes, 0) if news.left_bytes is None else news.left_bytes
 

@@ -101,7 +101,7 @@ class Copies:
         usual_s = copy.size_bytes / (link.bandwidth.least_bytes_s or link.bytes_s)
         self._have_links_changed |= state.now_s - self._reviewed_s > usual_s / LOOKS_PER_COPY
         is_queued = not (cut.is_periodic or copy.is_served or event.done_bytes > BEGUN_SHARE * copy.size_bytes)
-        if is_queued != cut.is_queued and len(cut.links) == 1:
+        if is_queued != cut.is_queued and len(cut.links) == 1 and copy.heard_s == state.now_s:
             cut.is_queued, state.changed, self._have_links_changed = is_queued, True, True
             state.refile(job)
             if not is_queued and cut.due_s > state.now_s:

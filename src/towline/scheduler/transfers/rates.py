@@ -88,7 +88,7 @@ def follow_progress(state: State) -> None:
     for site in sites:
         if _total_bytes_s(writes := _heard(state, [site.storage.writes])):  # a store that hangs has no rate
             waiting = [cut for cut, write in writes.items() if not write.is_served]
-            could_fill = sum(write.most_bytes_s for write in writes.values()) >= NEARLY * site.storage.bytes_s
+            could_fill = max(write.most_bytes_s for write in writes.values()) >= NEARLY * site.storage.bytes_s
             has_slowed = could_fill and _total_bytes_s(writes | ins[site]) < FAR_BELOW * site.storage.bytes_s
             # Reads take a part that is not added up here, but not from rescues.
             is_first = all(cut.urgency == Urgency.RESCUE for cut in waiting or writes)

@@ -43,6 +43,7 @@ class Flow:
     is_write: bool = False  # writes that were given no order share a store, where other transfers go by their age
     on_progress: Callable[["Flow"], None] | None = None
     bytes_s: float = 0.0
+    was_reported: bool = False
 
     @property
     def lone_bytes_s(self) -> float:
@@ -124,6 +125,9 @@ class Flows:
         for flow in self.active:
             if flow.on_progress:
                 flow.on_progress(flow)
+                if not (flow.was_reported or flow.is_served):  # only a second report shows that it waits
+                    self._report_after(self._report_s)
+                flow.was_reported = True
                 soonest_s = min(soonest_s, flow.left_bytes / flow.bytes_s if flow.bytes_s else math.inf)
         self._report_after(max(QUIET_REPORTS * self._report_s, soonest_s / QUIET_REPORTS))
 
