@@ -22,6 +22,24 @@ _RETRY_S = 1.0
 T = TypeVar("T")
 
 
+async def _refresh(servers: Sequence[Server]) -> None:
+    if probes := [probe for server in servers if (probe := server.refresh())]:
+        await asyncio.wait(probes, timeout=DOUBT_S)
+
+
+async def _look_at(servers: Sequence[Server]) -> None:
+    """One server that is well shows that not all are hung. So a node does not dial every server, only to ask that."""
+    hung = [server for server in servers if server.is_hung()]
+    others = [server for server in servers if server not in hung]
+    if not others:
+        return await _refresh(hung)
+    began_s = now_s()
+    witness = max(others, key=lambda server: (not server.is_suspect(), server.heard_at_s, server.asked_at_s))
+    await _refresh([witness, *hung])
+    if witness.is_hung() or witness.is_suspect() or witness.heard_at_s < began_s - DOUBT_S:
+        await _refresh([server for server in others if server is not witness])
+
+
 async def until_hung(servers: Sequence[Server], for_s: float = 0.0) -> Server:
     """Returns a server that has been hung for so long, once each of the others is too, or is out of reach.
 
@@ -33,8 +51,7 @@ async def until_hung(servers: Sequence[Server], for_s: float = 0.0) -> Server:
         if hung and all(server in hung or server.is_suspect() for server in servers):
             return hung[0]
         await asyncio.sleep(wait_s)
-        if probes := [probe for server in servers if (probe := server.refresh())]:
-            await asyncio.wait(probes, timeout=DOUBT_S)
+        await _look_at(servers)
         waited_s = now_s() - began_s
         wait_s = max(HUNG_AFTER_S + DOUBT_S / 2 - waited_s, min(waited_s / 4, _LONGEST_LOOK_GAP_S))
 

@@ -101,7 +101,7 @@ class Server:
         self._probe_at_s: float | None = None
         self._timed_out = False
         self._answer_s = _ANSWER_S + _DIAL_ROUND_TRIPS * rtt_s
-        self._heard_at_s = -math.inf
+        self.heard_at_s = self.asked_at_s = -math.inf
         self._quiet = False
         self._lag_s = self._hung_s = 0.0
         # In the server's own process: answers a request with no connection, or gives None if that one needs it.
@@ -123,19 +123,19 @@ class Server:
     @property
     def lag_s(self) -> float:
         """How long its disk took for a commit, if it has said so lately."""
-        return self._lag_s if now_s() < self._heard_at_s + self._network.silence_s else 0.0
+        return self._lag_s if now_s() < self.heard_at_s + self._network.silence_s else 0.0
 
     @property
     def hung_s(self) -> float:
         """For how long its disk has been hung, if it has said so lately. See `hangs.py`."""
-        return self._hung_s if now_s() < self._heard_at_s + self._network.silence_s else 0.0
+        return self._hung_s if now_s() < self.heard_at_s + self._network.silence_s else 0.0
 
     def is_hung(self) -> bool:
         return self.hung_s > 0
 
     def refresh(self) -> asyncio.Task[None] | None:
         """Probes it, unless it has just been heard."""
-        if now_s() - self._heard_at_s < DOUBT_S / 2:
+        if now_s() - self.heard_at_s < DOUBT_S / 2:
             return None
         if not self._refreshing or self._refreshing.done():
             self._refreshing = self._background.start(self.probe())
@@ -174,7 +174,7 @@ class Server:
                     raise Quiet(f"{self} is out of reach: it does not answer")
                 if is_too_slow and is_too_slow(self):
                     raise Quiet(f"{self} is {'hung' if self.is_hung() else 'slow'}")
-                if now_s() - self._heard_at_s < DOUBT_S:
+                if now_s() - self.heard_at_s < DOUBT_S:
                     await asyncio.wait([task], timeout=DOUBT_S)
                     continue
                 if not self._checking or self._checking.done():
@@ -194,7 +194,7 @@ class Server:
             if step == round(DOUBT_S / _STEP_S) and self.site != self._network.identity.site:
                 probes.append(self._background.start(self.probe(fresh=True)))
             await asyncio.sleep(_STEP_S)
-            if self._heard_at_s >= began_s:
+            if self.heard_at_s >= began_s:
                 return
         # A probe that is still under way clears this, whichever way it ends.
         self._quiet = not all(probe.done() for probe in probes)
@@ -246,7 +246,7 @@ class Server:
         return SharedConnection(await self._link(None, is_shared=True), self._hear)
 
     def _hear(self, lag_s: float, hung_s: float) -> None:
-        self._lag_s, self._hung_s, self._heard_at_s = lag_s, hung_s, now_s()
+        self._lag_s, self._hung_s, self.heard_at_s = lag_s, hung_s, now_s()
 
     def _may_be_small(self, call: _Call) -> bool:
         """A read's reply has no known size. If the last ones were large, a ticket would only add a round trip."""
@@ -325,6 +325,7 @@ class Server:
         raise AssertionError
 
     async def _ask(self, call: _Call) -> Header:
+        self.asked_at_s = now_s()
         try:
             try:
                 header = await self._exchange(call, is_last_try=False)
