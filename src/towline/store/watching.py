@@ -9,6 +9,7 @@ import asyncio
 import itertools
 from collections.abc import Callable
 
+from towline.host.clock import now_s
 from towline.host.tasks import Tasks
 from towline.net.network import Network, rotated
 from towline.store.remote import Server
@@ -25,8 +26,9 @@ async def watch_servers(network: Network, current: Callable[[], dict[str, list[S
 
     async def watch(server: Server) -> None:
         while server in current().get(server.site, ()):
-            await asyncio.sleep(network.silence_s / 2)
-            await server.probe()
+            await asyncio.sleep(every_s := network.silence_s / 2)
+            if now_s() - server.heard_at_s > every_s / 2:
+                await server.probe()
             if server in warm and not server.is_suspect():
                 await server.probe(oldest=True)
                 server.connections.open(min(server.connections.count_idle() + 1, WARM_CONNECTIONS))
