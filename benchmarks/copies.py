@@ -30,6 +30,7 @@ from towline.store.api import MAX_CHUNK_BYTES, StoreError, digest_of
 from towline.store.fleet import Fleet
 from towline.store.manifest import save_manifest
 
+PROBE_S = 2
 RANKS_PER_NODE, LEAST_CHUNKS = 64, 6
 FAULTS = {
     "slow": {"kind": "slow_gateway", "daemon": "gateway-b-0", "factor": 0.1},
@@ -77,7 +78,16 @@ async def measure(args):
     admin = StoreAdmin(Network(home, Identity("coordinator", "0", "a")), 1, lambda: 0)
     servers = itertools.cycle(fleet.servers("a"))
     roots = [await write_cut(args, servers, Hold(str(job + 1), 1, 1)) for job in range(args.cuts)]
-    await asyncio.gather(admin.usage("a", spanned=[]), admin.usage("b", spanned=[]))
+
+    async def probe(site):
+        """As the coordinator does. Stores that are not told that no job spans their link pace their copies."""
+        while True:
+            fleet.background.start(admin.usage(site, spanned=[]))
+            await asyncio.sleep(PROBE_S)
+
+    for site in "ab":
+        fleet.background.start(probe(site))
+    await asyncio.sleep(PROBE_S)
     print(flush=True)
     began_s = time.monotonic()
 
@@ -94,8 +104,8 @@ async def measure(args):
         return time.monotonic() - began_s
 
     print(*sorted(await asyncio.gather(*map(count, roots))), flush=True)
-    await admin.close()
     await fleet.close()
+    await admin.close()
 
 
 def main():
