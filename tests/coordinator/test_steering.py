@@ -5,12 +5,14 @@ import asyncio
 import pytest
 
 from tests.coordinator.test_repair_room import watch_requests
+from tests.coordinator.test_stuck_copies import Rig
 from tests.simulation import parts
 from tests.simulation.stores import WatchedRequests
 from tests.simulation.world import TIMING
 from tests.support.scene import Scene
 from towline.coordinator.state.checkpoints import Checkpoints
 from towline.coordinator.state.context import Context
+from towline.coordinator.state.dispatch import Dispatch
 from towline.coordinator.state.storage.replication import Replication
 from towline.protocol import api
 from towline.protocol.store import MakeDurable, Offer, Put, Steer
@@ -146,7 +148,7 @@ def test_a_job_that_waits_for_an_absent_server_can_be_cancelled(monkeypatch):
 
 @pytest.mark.usefixtures("no_early_copies")
 def test_every_site_goes_on_deleting_while_one_server_is_away_with_the_only_copy_of_a_manifest(monkeypatch):
-    scene = Scene(compute="bc", node_limit=3)
+    scene = Scene("ab", compute="b", node_limit=3)
     job, server = stopped_with_one_copy(scene, monkeypatch, 170)
     root = scene.record(job).candidates[-1].root
     server.disk.database.execute("DELETE FROM names")
@@ -235,3 +237,48 @@ def test_a_cut_that_nodes_take_by_themselves_has_a_deadline_and_a_worth(monkeypa
     scene.until(lambda: writes)
     assert writes[0].urgency == Urgency.RESCUE
     assert 0 < writes[0].priority.due_in_s < 15 and writes[0].priority.worth_s > 4 * 15
+
+
+@pytest.mark.usefixtures("no_early_copies")
+def test_no_cut_builds_on_an_uncounted_one_after_a_server_of_its_site_has_left(monkeypatch):
+    orders, cut = [], Dispatch._cut
+
+    async def hold_up(server, request):
+        if isinstance(request, MakeDurable) and request.hold:
+            await asyncio.Event().wait()
+
+    around_requests(monkeypatch, hold_up)
+    monkeypatch.setattr(Dispatch, "_cut", lambda *arguments: orders.append(order := cut(*arguments)) or order)
+    scene = Scene("ab", compute="b")
+    job = scene.submit(steps=200, checkpoint_every_s=30)
+    scene.until(lambda: scene.record(job).candidates)
+    scene.stores.servers["b"][1].stop(1000)
+    scene.wait(TIMING.lease_s)
+    assert not scene.record(job).incarnation.troubled_cut
+    for allocation in scene.queues["b"].running:
+        scene.queues["b"].preempt(allocation, "preempted", TIMING.lease_s)
+    scene.until(lambda: orders[-1].stay_parked)
+    assert orders[-1].whole and not orders[0].whole
+
+
+def test_a_site_must_confirm_a_cut_again_once_a_collection_has_passed_over_its_manifest():
+    rig = Rig()
+    early = rig.copying.flying["b"]
+    rig.replication.confirm_again("b", ["root"])
+    rig.replication.copied(early, 100)
+    assert not rig.copying.durable
+    rig.replication.confirm_again("a", ["root"])
+    rig.replication.copied(rig.copying.flying["b"], 100)
+    assert not rig.copying.durable
+    rig.replication.copied(rig.copying.flying["a"], 100)
+    assert rig.copying.durable
+
+
+def test_a_reader_hears_which_servers_are_away():
+    scene = Scene("ab", compute="b")
+    job = scene.submit(steps=2)
+    scene.until(lambda: scene.record(job).outcome)
+    pin = api.Pin(id=job, root=scene.record(job).output, for_s=1)
+    assert scene.ask(pin) == {}
+    scene.stores.servers["b"][1].stop(1000)
+    scene.until(lambda: scene.ask(pin) == {"b": [1]}, TIMING.lease_s, 1)

@@ -49,9 +49,9 @@ async def open_snapshot(session: Session, job: JobStatus) -> AsyncIterator[tuple
         while True:
             await asyncio.sleep(_PIN_S / 3)
             with contextlib.suppress(OSError, Refusal):  # if the data is collected, the read reports that
-                await session.leader.call(pin)
+                await session.leader.call(pin, dict)
 
-    await session.leader.call(pin)
+    session.store.avoid(await session.leader.call(pin, dict[str, list[int]]))
     pinning = asyncio.create_task(keep_pinned())
     try:
         reader = session.store.reader(job.snapshot.sites)
@@ -60,7 +60,7 @@ async def open_snapshot(session: Session, job: JobStatus) -> AsyncIterator[tuple
     finally:
         pinning.cancel()
         with contextlib.suppress(OSError, Refusal):  # or it would hold its room after it has been replaced or removed
-            await asyncio.wait_for(session.leader.call(replace(pin, for_s=0.0)), _UNPIN_PATIENCE_S)
+            await asyncio.wait_for(session.leader.call(replace(pin, for_s=0.0), dict), _UNPIN_PATIENCE_S)
 
 
 async def at_newest(session: Session, job: JobStatus, read: Callable[[JobStatus], Awaitable[T]]) -> tuple[JobStatus, T]:

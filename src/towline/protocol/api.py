@@ -193,7 +193,10 @@ class Remove(Message):
 
 
 class Pin(Message):
-    """-> None. Keeps a root that the caller is reading from being collected for `for_s`."""
+    """Keeps a root that the caller is reading from being collected for `for_s`.
+
+    -> dict[str, list[int]]: by site, the store servers that are away, so that the caller need not find that out.
+    """
 
     id: JobId
     root: Digest

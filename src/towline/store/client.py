@@ -41,6 +41,13 @@ class StoreClient:
         """Goes by the coordinator's list of servers from now on."""
         self._fleet.server_list.follow_coordinator(addresses)
 
+    def avoid(self, absent: dict[str, list[int]]) -> None:
+        """Asks these servers last, until they answer."""
+        for site in self._fleet.search_order():
+            for server in self._fleet.servers(site):
+                if server.index in absent.get(site, ()):
+                    server.suspect()
+
     def _update_servers(self) -> None:
         async def update(ask: Callable[[], Awaitable[Addresses]]) -> None:
             with contextlib.suppress(Refusal):

@@ -114,6 +114,11 @@ class Server:
     def __str__(self) -> str:
         return f"store {self.index} at {self.site}"
 
+    def suspect(self) -> None:
+        """On another's word. A probe follows, as after a failure."""
+        if self._probe_at_s is None:
+            self._probe_at_s = now_s() + _PROBE_EVERY_S
+
     def is_suspect(self) -> bool:
         if self._probe_at_s is not None and now_s() > self._probe_at_s:
             self._probe_at_s = math.inf

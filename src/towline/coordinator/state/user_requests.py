@@ -124,6 +124,7 @@ class UserRequests:
                 self._remove(who, request.ids)
             case api.Pin():
                 self.retention.pin(self._find_one(who, request.id), request.root, request.for_s, request.reader)
+                return self.replication.absent_servers()
             case api.Drain():
                 self._drain(who, request)
             case api.AcceptLoss():

@@ -177,6 +177,15 @@ class Replication:
 
         return any(map(is_whole_at, copying.done))
 
+    def absent_servers(self) -> dict[str, list[int]]:
+        """Those that the last probe has missed, by site."""
+        sites = self._context.deployment.sites
+        return {
+            site: [at for at in range(len(sites[site].stores)) if not each.reachable or at not in each.usage.disks]
+            for site, each in self.storage.items()
+            if not each.reachable or each.usage.servers_down
+        }
+
     def is_steady(self) -> bool:
         """Whether enough stores have been up for a lease, by when any that restarted with them would be up too."""
         since_s = self._context.now_s - self._context.timing.lease_s
@@ -542,6 +551,8 @@ class Replication:
             return copying.on_change() if was_stuck else None
         errors = {site: error for site, (_, error) in copying.failures.items()}
         stuck = [site for site in copying.targets if site not in copying.done and site not in hopeful]
+        if self._awaits_source(copying):  # the others have not been tried, or fail for want of the source
+            stuck = [site for site in stuck if site in errors or not self.storage[site].reachable]
         problems = (str(errors.get(site, f"the storage at {site} is out of reach")) for site in stuck)
         lacks_room = any(site in errors and errors[site].code == "full" for site in stuck)
         copying.trouble = StorageTrouble("; ".join(dict.fromkeys(problems)), lacks_room)
