@@ -13,13 +13,14 @@ from towline.host.clock import now_s
 from towline.host.tasks import Tasks, Wakeup
 from towline.store.api import MAX_CHUNK_BYTES
 from towline.store.server.line import Transfer
-from towline.store.server.width import Width
+from towline.store.server.width import SELDOM, Width
 
 _LOOK_S = 0.05
 _LINGER_S = 0.25  # between two requests of one node
 _LEAST_REPORT_S, _REPORTS_A_SECOND = 0.1, 400
 _PAUSED_WATCH_S = 5.0
 _LEAST_STALL_S, _STALL_FACTOR = 1.0, 3
+_LAPS = 8  # a node may wait in the file system's queue behind so many writes of each other node
 _WARMING_REPORTS, _ROUND_REPORTS = 1, 3  # of each writing node: those that a round leaves out, and those that it counts
 _MOST_NODES = 1 << 16
 _SMOOTHING = 0.3
@@ -28,6 +29,8 @@ _SMOOTHING = 0.3
 @dataclass
 class _Node:
     moved_s: float  # when it last wrote, or was let write
+    reports_before: int = 0  # of all nodes, at that time
+    is_stalled: bool = False
     heard_s: float = 0.0
     is_asking: bool = False
 
@@ -47,9 +50,10 @@ class FileSystemTurns:
         self._background = background
         self.bytes_s = 0.0  # when several transfers last shared it
         self._writers: dict[Transfer, _Writers] = {}
-        self._width = Width(1, _MOST_NODES)
+        self._width = Width(1, _MOST_NODES, SELDOM)  # a node that is paused has many writes under way
         self._first_nodes = self._served_nodes = 0
         self._usual_gap_s = _LEAST_STALL_S  # between two writes of one node
+        self._reports, self._reported_s = 0, -math.inf  # of writes, by any node
         self._looking: asyncio.Task[None] | None = None
         self._begin_round()
 
@@ -57,7 +61,7 @@ class FileSystemTurns:
         """Returns whether the node should pause: when that changes, or when it is time to report again."""
         is_new = transfer not in self._writers
         writers = self._writers.setdefault(transfer, _Writers())
-        node = writers.nodes.setdefault(name, _Node(now_s()))
+        node = writers.nodes.setdefault(name, _Node(now_s(), self._reports))
         node.is_asking = True
         try:
             transfer.count(wrote_bytes)
@@ -89,7 +93,7 @@ class FileSystemTurns:
             self._look()
 
     def _look(self) -> None:
-        now, stall_s = now_s(), self._stall_s()
+        now, long_ago_s, lap = now_s(), now_s() - self._stall_s(), _LAPS * self._served_nodes
         self._first_nodes = self._served_nodes = 0
         for transfer in sorted(self._writers, key=lambda each: each.rank):
             writers = self._writers[transfer]
@@ -99,9 +103,11 @@ class FileSystemTurns:
                 writers.is_served = is_served
                 writers.changed.notify()
                 for node in writers.nodes.values():
-                    node.moved_s = now
+                    node.moved_s, node.reports_before, node.is_stalled = now, self._reports, False
             if is_served and not transfer.is_small:
-                self._served_nodes += sum(now < node.moved_s + stall_s for node in writers.nodes.values())
+                for node in [node for node in writers.nodes.values() if node.moved_s < long_ago_s]:
+                    node.is_stalled |= self._reported_s < long_ago_s or self._reports > node.reports_before + lap
+                self._served_nodes += sum(not node.is_stalled for node in writers.nodes.values())
                 self._first_nodes = self._first_nodes or self._served_nodes
             counted = (len(writers.nodes), 0) if is_served else (0, len(writers.nodes))
             transfer.under_way += counted[0] - writers.counted[0]
@@ -112,7 +118,7 @@ class FileSystemTurns:
         if sum(not transfer.is_small for transfer in self._writers) < 2:
             self._begin_round()
         if not self._writers:  # others use the file system too, so the next burst may find it much slower
-            self._width = Width(1, _MOST_NODES)
+            self._width = Width(1, _MOST_NODES, SELDOM)
 
     def _begin_round(self) -> None:
         self._round_began_s, self._round_bytes, self._round_reports = now_s(), 0, 0
@@ -122,7 +128,8 @@ class FileSystemTurns:
         """A round begins and ends with a report, so that it is exact even if few chunks fit in it."""
         now = now_s()
         self._usual_gap_s += _SMOOTHING * (min(now - node.moved_s, self._stall_s()) - self._usual_gap_s)
-        node.moved_s = now
+        self._reports, self._reported_s = self._reports + 1, now
+        node.moved_s, node.reports_before, node.is_stalled = now, self._reports, False
         self._round_bytes += size_bytes
         self._round_reports += 1
         reports = _WARMING_REPORTS if self._is_warming_up else _ROUND_REPORTS

@@ -6,18 +6,20 @@ is compared with the rate just before it. A trial that succeeds is followed by t
 
 import itertools
 import math
+from collections.abc import Sequence
 
 _MORE, _FEWER = 2.0, 2 / 3
 _WORTH_MORE = 1.15  # the rate must rise by this factor for more to be served
 _WORTH_FEWER = 0.95
-_TRIALS = (_MORE, 1.0, _FEWER, _MORE, 1.0)  # each follows a round with the usual number
+# Each trial follows a round with the usual number. With 1.0 there is one more of those instead.
+OFTEN, SELDOM = (_MORE, 1.0, _FEWER, _MORE, 1.0), (_MORE, 1.0, _FEWER, 1.0, 1.0, 1.0, 1.0, 1.0)
 
 
 class Width:
-    def __init__(self, least: int, most: int) -> None:
+    def __init__(self, least: int, most: int, trials: Sequence[float]) -> None:
         self._least, self._most = least, most
         self._found = float(least)
-        self._trials = itertools.cycle(_TRIALS)
+        self._trials = itertools.cycle(trials)
         self._factor = 1.0
         self._usual_bytes_s = 0.0
 

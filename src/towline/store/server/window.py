@@ -16,7 +16,7 @@ from dataclasses import dataclass
 from towline.host.clock import now_s
 from towline.store.api import MAX_CHUNK_BYTES
 from towline.store.server.line import SMALL_BYTES, Rank, Transfer
-from towline.store.server.width import Width
+from towline.store.server.width import OFTEN, Width
 
 _LEAST_PLACES = 2
 _FIRST_PLACES = 4
@@ -59,7 +59,7 @@ class Window:
         self.most, self._delay_s = most, delay_s
         self.bytes_s = 0.0  # when requests last had to wait
         self._fitting = float(most if delay_s is None else min(most, _FIRST_PLACES))
-        self._width = Width(min(most, _LEAST_PLACES), most)
+        self._width = Width(min(most, _LEAST_PLACES), most, OFTEN)
         self._round = _Round(0, now_s())
         self._usual_s = _LEAST_OVERDUE_S
         self._moved_bytes = self._ended = 0  # of all requests that have ended
