@@ -1,7 +1,7 @@
 """A reader keeps what it reads from being collected, and for no longer."""
 
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -11,7 +11,7 @@ from towline.client import download
 @pytest.mark.parametrize("state", ["running", "completed"])
 async def test_a_reader_lets_go_of_its_pin(monkeypatch, state):
     monkeypatch.setattr(download, "decode_snapshot", lambda *_: None)
-    session = SimpleNamespace(leader=AsyncMock(), store=SimpleNamespace(reader=lambda _: AsyncMock()))
+    session = SimpleNamespace(leader=AsyncMock(), store=SimpleNamespace(reader=lambda _: AsyncMock(), avoid=Mock()))
     job = SimpleNamespace(id="1", state=state, snapshot=SimpleNamespace(root="0" * 64, sites=[]))
     async with download.open_snapshot(session, job):
         pass

@@ -233,10 +233,10 @@ def test_a_cut_that_nodes_take_by_themselves_has_a_deadline_and_a_worth(monkeypa
     scene.until(lambda: scene.gangs and scene.gangs[0].steps >= 20)
     scene.faults.strike("coordinator_crash", "a", 100)
     for allocation in scene.queues["b"].running:
-        scene.queues["b"].preempt(allocation, "preempted", 15.0)
-    scene.until(lambda: writes)
+        scene.queues["b"].preempt(allocation, "preempted", 30.0)
+    scene.until(lambda: writes, 0.9 * TIMING.lease_s)  # before their lease has run out
     assert writes[0].urgency == Urgency.RESCUE
-    assert 0 < writes[0].priority.due_in_s < 15 and writes[0].priority.worth_s > 4 * 15
+    assert 20 < writes[0].priority.due_in_s < 30 and writes[0].priority.worth_s > 4 * 15
 
 
 @pytest.mark.usefixtures("no_early_copies")

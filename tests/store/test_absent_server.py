@@ -6,6 +6,7 @@ import math
 from tests.store.steps import assert_readable, write
 from towline.protocol.jobs import Stored
 from towline.protocol.store import Hold, Keep
+from towline.protocol.transfers import Urgency
 from towline.store import remote
 from towline.store.client import StoreClient
 from towline.store.fleet import Fleet
@@ -55,3 +56,11 @@ async def test_a_reader_that_is_told_of_an_absent_server_does_not_ask_it(stores,
     async with asyncio.timeout(120):
         await assert_readable(client, chunks)
     assert asked and "store 0 at a" not in asked
+
+
+async def test_the_source_of_a_repair_confirms_its_copy_while_the_other_site_has_yet_to_fetch_it(stores):
+    root, _ = await write(stores.client("a"), "a", sizes=[3 << 20] * 4)
+    admin = stores.admin()
+    with admin.expecting_copy(root, "b", ["a"]):
+        async with asyncio.timeout(120):
+            assert await admin.make_durable(root, "a", ["a"], urgency=Urgency.REPAIR, afresh=True) > 12 << 20

@@ -39,9 +39,15 @@ def test_urgency_comes_first_and_then_the_deadline_and_then_the_worth_of_a_byte(
 
 def test_when_not_all_can_be_saved_those_with_most_to_lose_go_first():
     young, old = [rescue(name, 18, 10) for name in "xyz"], [rescue(name, 19, 70) for name in "abc"]
-    assert names(young + old, 100) == "xyzabc"
-    assert names(young + old, 19) == "abcxyz"
+    assert names(young + old) == names(young + old, 100) == names(young + old, 19) == "abcxyz"
+    early = [rescue(name, 12, 10) for name in "xyz"]
+    assert (names(early + old, 100), names(early + old, 19)) == ("xyzabc", "abcxyz")
     assert names([*young, *old, rescue("h", 1, 1000)], 19) == "abchxyz"  # nothing can save the dearest
+
+
+def test_a_periodic_copy_is_not_overtaken_by_newer_ones_that_hold_more_work():
+    copies = [Standing(name, Urgency.PERIODIC, at, worth_s=1 + at, size_bytes=100) for at, name in enumerate("abc")]
+    assert names(copies) == "abc"
 
 
 def test_one_that_is_nearly_done_is_not_overtaken():
@@ -173,9 +179,9 @@ class Site:
             card = Card(node_mb_s)
             for _ in range(mb * MB // CHUNK):
                 turn.begin()
-                await turn.wait()
+                await turn.begin_write()
                 await send(CHUNK, card, file_system)
-                turn.count(CHUNK)
+                turn.end_write(CHUNK)
             turn.end()
 
         await asyncio.gather(*(node() for _ in range(nodes)))
@@ -308,6 +314,28 @@ def test_as_many_nodes_write_to_a_file_system_as_raise_its_rate(simulate, mb_s, 
     assert max(ended_s.values()) < 1.1 * least_s + mb / node_mb_s
     assert sum(ended_s.values()) / jobs < 0.8 * least_s
     assert site.requests < 700 * max(ended_s.values())
+
+
+@pytest.mark.parametrize(("mb_s", "least", "most"), [(9, 1, 2), (2000, 32, 32)])
+def test_a_node_has_few_writes_under_way_unless_they_are_quick(simulate, mb_s, least, most):
+    site, file_system, writing, counts = Site(1, 0), Card(mb_s), set(), []
+
+    async def thread(turn, name):
+        for _ in range(8):
+            turn.begin()
+            await turn.begin_write()
+            writing.add(name)
+            counts.append(len(writing))
+            await send(CHUNK, file_system)
+            writing.remove(name)
+            turn.end_write(CHUNK)
+
+    async def node():
+        turn = Turn(site.fleet("node"), Hold("1"), Urgency.RESCUE, Priority())
+        await asyncio.gather(*(thread(turn, at) for at in range(32)))
+
+    simulate(site.run(node()))
+    assert least <= max(counts) <= most
 
 
 def test_turns_on_a_file_system_outlast_a_hung_node_and_the_server_that_gives_them(simulate):

@@ -163,7 +163,8 @@ class StoreAdmin:
 
         asked_at_s = now_s()
         await asyncio.sleep(0)  # a root's sites are asked at the same moment, in any order
-        if site not in request.sources or request.root not in self._fetching:
+        # A repair's copy may wait behind all others, while a restart waits to hear that the source has the root whole.
+        if site not in request.sources or request.root not in self._fetching or request.urgency == Urgency.REPAIR:
             return await self._ask_any(site, request.root, request, int, prompt_tries, stalls)
         patient = replace(request, copied_to=sorted(set(self._fetching[request.root])))
         return await first_of(self._ask_any(site, request.root, patient, int, prompt_tries, stalls), ask_after_copies)

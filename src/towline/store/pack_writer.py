@@ -137,21 +137,29 @@ class PackWriter:
 
     async def _write(self, chunks: Chunks) -> bool:
         async with self._room:
-            if not (pack := await self._pack_to_write()):
-                return False
-            places = pack.make_room(chunks)
+            await self._await_turn()
+            await self._turn.begin_write()
+            is_written = False
+            try:
+                return (is_written := await self._write_now(chunks))
+            finally:
+                self._turn.end_write(sum(map(len, chunks.values())) if is_written else 0)
 
-            async def write() -> None:
-                try:
-                    await self._off_loop(pack.write, places, chunks)
-                    self._turn.count(sum(map(len, chunks.values())))
-                except OSError as error:
-                    self._give_up(error)
+    async def _write_now(self, chunks: Chunks) -> bool:
+        if not (pack := await self._pack_to_write()):
+            return False
+        places = pack.make_room(chunks)
 
-            writing = self._start_writing(pack, write())
-            self._seal_when_due(pack)
-            await asyncio.shield(writing)
-            return not self._has_given_up
+        async def write() -> None:
+            try:
+                await self._off_loop(pack.write, places, chunks)
+            except OSError as error:
+                self._give_up(error)
+
+        writing = self._start_writing(pack, write())
+        self._seal_when_due(pack)
+        await asyncio.shield(writing)
+        return not self._has_given_up
 
     async def add_from(
         self, chunks: Iterator[Data], threads: Executor, is_new: Callable[[Digest], bool]
@@ -168,20 +176,26 @@ class PackWriter:
             for data in itertools.islice(chunks, _CHUNKS_A_TURN):
                 if pack.is_full or not (digest := finished_digest(memoryview(data))):
                     return data
+                if not self._turn.try_to_begin_write():
+                    return data
                 done.append((digest, len(data)))
+                wrote_bytes = 0
                 try:
                     if is_new(digest):
                         pack.write(pack.make_room({digest: data}), {digest: data})
-                        self._turn.count(len(data))
+                        wrote_bytes = len(data)
                 except OSError as error:
                     self._give_up(error)
                     failed[digest] = data
+                finally:
+                    self._turn.end_write(wrote_bytes)
                 del data  # so that the next is made in the same memory
                 if not (is_wanted and pack is self._open and self._turn.may_write) or self._has_given_up:
                     break
             return None
 
         with self._in_use():
+            await self._await_turn()
             if not (pack := await self._pack_to_write()):
                 return [], None
             making = asyncio.get_running_loop().run_in_executor(threads, write_some, pack)
@@ -199,14 +213,16 @@ class PackWriter:
             raise self._failure
         return done, left_over
 
-    async def _pack_to_write(self) -> _Pack | None:
-        """Once it is this writer's turn. None if the chunks must go through the servers."""
+    async def _await_turn(self) -> None:
         async with self._opening:
             if not (self._server or self._has_given_up):
                 await self._find_directory()
         if self._server and not self._has_given_up:
             self._turn.begin()
             await self._turn.wait()
+
+    async def _pack_to_write(self) -> _Pack | None:
+        """None if the chunks must go through the servers."""
         async with self._opening:
             if not self._has_given_up and not self._open:
                 self._open = await self._begin_pack()

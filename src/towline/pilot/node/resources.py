@@ -41,11 +41,13 @@ class NodeResources:
         """Whether this node's end is near, and a job's lease shows that no order to cut would get here.
 
         Once the lease has run out the ranks stand still anyway, so a cut costs them nothing and may come early.
+        After a warning it comes as early, since every job of the site may then need the storage.
         """
         timing, lease_left_s = self.home.deployment.timing, leased_until_s - now_s()
         if lease_left_s > timing.unrenewed_lease_s:
             return False
-        margin_s = timing.lease_s if lease_left_s > 0 else max(timing.lease_s, timing.departure_margin_s)
+        is_early = lease_left_s <= 0 or self.killed_at_s is not None
+        margin_s = max(timing.lease_s, timing.departure_margin_s) if is_early else timing.lease_s
         return self.ends_in_s() < margin_s + resident_bytes() / _SLOW_WRITE_BYTES_S
 
     @property

@@ -20,7 +20,7 @@ _LINGER_S = 0.25  # between two requests of one node
 _LEAST_REPORT_S, _REPORTS_A_SECOND = 0.1, 400
 _PAUSED_WATCH_S = 5.0
 _LEAST_STALL_S, _STALL_FACTOR = 1.0, 3
-_LAPS = 8  # a node may wait in the file system's queue behind so many writes of each other node
+_LAPS = 4  # a node may wait in the file system's queue behind so many writes of each other node
 _WARMING_REPORTS, _ROUND_REPORTS = 1, 3  # of each writing node: those that a round leaves out, and those that it counts
 _MOST_NODES = 1 << 16
 _SMOOTHING = 0.3
@@ -59,7 +59,6 @@ class FileSystemTurns:
 
     async def watch(self, transfer: Transfer, name: str, is_paused: bool | None, wrote_bytes: int) -> bool:
         """Returns whether the node should pause: when that changes, or when it is time to report again."""
-        is_new = transfer not in self._writers
         writers = self._writers.setdefault(transfer, _Writers())
         node = writers.nodes.setdefault(name, _Node(now_s(), self._reports))
         node.is_asking = True
@@ -67,7 +66,7 @@ class FileSystemTurns:
             transfer.count(wrote_bytes)
             if wrote_bytes:
                 self._note_written(node, wrote_bytes)
-            if is_new:
+            if is_paused is None and (len(self._writers) == 1 or transfer.is_small):  # else rivals may be on their way
                 self._look()
             if not self._looking or self._looking.done():
                 self._looking = self._background.start(self._keep_looking())
@@ -141,6 +140,7 @@ class FileSystemTurns:
             self._is_warming_up = False
         elif self._round_bytes >= 2 * _ROUND_REPORTS * MAX_CHUNK_BYTES:
             self._width.limit(sum(len(writers.nodes) for writers in self._writers.values()))
-            self._width.note(bytes_s := self._round_bytes / took_s, self._first_nodes)
+            error = math.sqrt(self._served_nodes) * MAX_CHUNK_BYTES / self._round_bytes  # each node is within a chunk
+            self._width.note(bytes_s := self._round_bytes / took_s, self._first_nodes, error)
             self.bytes_s = (self.bytes_s + bytes_s) / 2 if self.bytes_s else bytes_s
             self._begin_round()

@@ -2,13 +2,13 @@
 
 1. The more urgent goes first.
 2. Within one urgency, a transfer that is nearly done is never overtaken.
-3. Then the earlier deadline goes first, then the greater worth for each byte left, then the older.
+3. Then the earlier deadline goes first, then the greater worth for each byte left, then the older. Periodic work
+   goes by age in place of worth, or a job's copy could wait for ever behind other jobs' newer ones.
 4. When not all rescues can meet their deadlines, those with most to lose for each byte keep their places. The others
-   follow, since the estimate may be wrong.
+   follow, since the estimate may be wrong. For the same reason worth decides between deadlines that are close.
 5. The planner knows nothing of uploads and outputs. Each goes ahead of the first transfer that has more bytes left.
 """
 
-import bisect
 import itertools
 import math
 from collections.abc import Iterable
@@ -17,6 +17,7 @@ from dataclasses import dataclass
 from towline.protocol.transfers import Urgency
 
 _NEARLY_DONE = 0.05  # of its size is left
+_AS_SOON = 0.15  # deadlines that differ by less than this share of the time left are taken as one
 _MARGIN = 1.2  # a rescue lets a less valuable one pass only if it would still be on time at a rate this much lower
 
 
@@ -50,19 +51,23 @@ def _by_worth(each: Standing) -> tuple[float, float, float, str]:
     return -each.worth_s / each.left_bytes, each.left_bytes, each.since_s, each.name
 
 
-def _by_deadline(each: Standing) -> tuple[float, tuple[float, float, float, str]]:
-    return each.due_s, _by_worth(each)
+def _by_deadline(each: Standing) -> tuple[float, float, tuple[float, float, float, str]]:
+    return each.due_s, each.since_s if each.urgency >= Urgency.PERIODIC else 0.0, _by_worth(each)
 
 
 def _most_saved(rescues: list[Standing], start_s: float, bytes_s: float) -> list[Standing]:
     kept, late = list[Standing](), list[Standing]()
     for rescue in sorted(rescues, key=_by_worth):
-        at = bisect.bisect_right(kept, rescue.due_s, key=lambda each: each.due_s)
-        trial = [*kept[:at], rescue, *kept[at:]]
-        takes_s = list(itertools.accumulate(each.left_bytes / bytes_s for each in trial))
-        passed = zip(trial[at + 1 :], takes_s[at + 1 :], strict=True)
-        if start_s + takes_s[at] <= rescue.due_s and all(start_s + _MARGIN * s <= each.due_s for each, s in passed):
-            kept = trial
+        for slack_s in _AS_SOON * max(rescue.due_s - start_s, 0.0), 0.0:
+            at = len(kept)
+            while at and kept[at - 1].due_s > rescue.due_s + slack_s:
+                at -= 1
+            trial = [*kept[:at], rescue, *kept[at:]]
+            takes_s = list(itertools.accumulate(each.left_bytes / bytes_s for each in trial))
+            passed = zip(trial[at + 1 :], takes_s[at + 1 :], strict=True)
+            if start_s + takes_s[at] <= rescue.due_s and all(start_s + _MARGIN * s <= each.due_s for each, s in passed):
+                kept = trial
+                break
         else:
             late.append(rescue)
     return kept + late
@@ -71,7 +76,7 @@ def _most_saved(rescues: list[Standing], start_s: float, bytes_s: float) -> list
 def _within_urgency(peers: list[Standing], now_s: float, bytes_s: float) -> list[Standing]:
     ending = sorted((each for each in peers if each.is_nearly_done), key=_by_deadline)
     line = sorted((each for each in peers if each.is_planned and not each.is_nearly_done), key=_by_deadline)
-    if bytes_s and peers[0].urgency == Urgency.RESCUE:
+    if peers[0].urgency == Urgency.RESCUE:
         racing = [each for each in line if each.size_bytes and each.due_s < math.inf]
         saved = iter(_most_saved(racing, now_s + sum(each.left_bytes for each in ending) / bytes_s, bytes_s))
         line = [next(saved) if each.size_bytes and each.due_s < math.inf else each for each in line]
@@ -86,4 +91,4 @@ def _within_urgency(peers: list[Standing], now_s: float, bytes_s: float) -> list
 def in_order(transfers: Iterable[Standing], now_s: float, bytes_s: float = 0.0) -> list[Standing]:
     """`bytes_s` is the rate that they share, or 0 if it is not known."""
     classes = itertools.groupby(sorted(transfers, key=lambda each: each.urgency), lambda each: each.urgency)
-    return [each for _, peers in classes for each in _within_urgency(list(peers), now_s, bytes_s)]
+    return [each for _, peers in classes for each in _within_urgency(list(peers), now_s, bytes_s or math.inf)]

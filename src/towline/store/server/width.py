@@ -31,9 +31,9 @@ class Width:
         """Says that only so many have work, so that the next trial of fewer shows something."""
         self._found = max(min(self._found, wanted), self._least)
 
-    def note(self, bytes_s: float, at_least: float = 0.0) -> None:
-        """Takes the rate that `places` have reached while others waited. It may then give another number."""
-        needed = _WORTH_MORE if self._factor > 1 else _WORTH_FEWER
+    def note(self, bytes_s: float, at_least: float = 0.0, error: float = 0.0) -> None:
+        """Takes the rate that `places` have reached, which may be too high by the share `error`."""
+        needed = _WORTH_MORE * (1 + error) if self._factor > 1 else _WORTH_FEWER
         tried, usual = self.places(at_least), math.ceil(max(self._found, at_least) - 0.5)
         if self._factor == 1.0 or tried == usual:
             self._usual_bytes_s, self._factor = bytes_s, next(self._trials)
