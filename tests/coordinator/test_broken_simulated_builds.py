@@ -471,7 +471,7 @@ def test_the_checker_catches_a_build_that_counts_a_cut_of_an_older_epoch(monkeyp
     scene = Scene("ab", compute="b")
     job = scene.submit(steps=300, checkpoint_every_s=100)
     scene.wait(90)
-    scene.faults.strike("storage_full", "a", 70)
+    scene.faults.strike("storage_full", "a", 145)  # the restart waits for as long as the cut's 100 s of work
     scene.until(lambda: scene.record(job).candidates)
     scene.find_leader(None).state.tables.jobs[job].candidates[0].copy_to = ["b", "a"]
     scene.kill_pilots()
