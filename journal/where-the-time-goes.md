@@ -58,3 +58,8 @@ The heavy member moved in 84 s, which was 1.51 times plain TCP as measured in th
 - Three jobs never ran again, and showed no trouble, because the coordinator counted a try that was never answered as hopeful for ever.
 - One job was placed on a pilot with 11 s left, from a stale claim.
 - A byte cost twice the processor time with 16 hosts as with 2, from small calls that went to every server.
+
+## After the redesign
+
+**The questions,** which 32 cores cannot answer. Does the new planner's simulated 1.11 hold with real ranks on uneven machines? How near to plain TCP does a member of its real weight move?
+And at full size, do copies still stall after the leader and a store host are lost?
