@@ -1,4 +1,4 @@
-"""The order of a site's transfers, and how many are served at once. Time is simulated, and so is the hardware."""
+"""The order of a site's transfers, and how many are served at once. Time and the hardware are mostly simulated."""
 
 import asyncio
 import math
@@ -13,10 +13,11 @@ from towline.host.tasks import Tasks
 from towline.protocol.store import CompareTallies, Hold
 from towline.protocol.transfers import Priority, Tally, Urgency
 from towline.store.api import StoreError
+from towline.store.fleet import Fleet
 from towline.store.server.file_system_turns import FileSystemTurns
 from towline.store.server.line import Line, Transfer
 from towline.store.server.ordering import Standing, in_order
-from towline.store.server.window import Window
+from towline.store.server.window import Kind, Window
 from towline.store.turns import Turn
 
 MB = 1 << 20
@@ -241,6 +242,26 @@ def test_periodic_work_keeps_only_a_short_queue_and_urgent_work_passes_it(simula
     simulate(run())
 
 
+def test_a_repeated_request_gets_only_a_place_that_nobody_else_wants(simulate):
+    site, window = Site(1, 0), Window(1)
+    dear, cheap = (
+        site.servers[0].line.write(Hold(str(worth_s)), Urgency.RESCUE, Priority(None, worth_s, 10**9))
+        for worth_s in (9, 1)
+    )
+
+    async def run():
+        first = await window.enter(dear)
+        repeat, usual = map(asyncio.create_task, (window.enter(dear, Kind.REPEAT), window.enter(cheap)))
+        await asyncio.sleep(0)
+        first.leave()
+        second = await usual
+        assert not repeat.done()
+        second.leave()
+        await repeat
+
+    simulate(site.run(run()))
+
+
 def test_dearer_cuts_overtake_those_that_got_their_notice_first(simulate):
     site = Site(1, 14)
     young = [site.put(name, 68, 1000, worth_s=10, due_in_s=18) for name in "xyz"]
@@ -349,3 +370,30 @@ def test_turns_on_a_file_system_outlast_a_hung_node_and_the_server_that_gives_th
     writes = (site.write_packs(str(at), 200, 1000, file_system, worth_s=99 - at) for at in range(4))
     ended_s = simulate(site.run(meddle(), *writes))
     assert ended_s["0"] < 25 and ended_s["1"] < 35 and max(ended_s.values()) < 40 + 10  # each needs 10 s
+
+
+async def test_a_node_pauses_its_packs_while_a_more_urgent_one_writes(site):
+    turns = []
+
+    def turn(urgency):
+        fleet = site.closing(Fleet(site.network("proxy", "a")))
+        turns.append(Turn(fleet, Hold(urgency.name, 1, 1), urgency, Priority(size_bytes=1 << 30)))
+        turns[-1].begin()
+        return turns[-1]
+
+    async def until(*expected):
+        """A byte at a time keeps a turn, and is too little to show that more writers would raise the rate."""
+        async with asyncio.timeout(120):
+            while (periodic.may_write, move.may_write) != expected:
+                for each in filter(Turn.try_to_begin_write, turns):
+                    each.end_write(1)
+                await asyncio.sleep(0.01)
+
+    periodic, move = turn(Urgency.PERIODIC), turn(Urgency.MOVE)
+    await until(False, True)
+    rescue = turn(Urgency.RESCUE)
+    await until(False, False)
+    rescue.end()
+    await until(False, True)
+    move.end()
+    await until(True, True)

@@ -151,6 +151,7 @@ class Put(Message):
     copy_to: Sites = []
     urgency: Urgency = Urgency.RESTART
     priority: Priority = Priority()
+    is_repeat: bool = False  # another server that seems well has been sent the same, so this waits for all others
 
 
 class Get(Message):

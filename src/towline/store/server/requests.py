@@ -94,7 +94,7 @@ from towline.store.server.reconcile import reconcile, retry_unreadable
 from towline.store.server.roots import Roots
 from towline.store.server.sending import Sender, Sending
 from towline.store.server.shared_connection import AnsweringEnd, LargeReplies
-from towline.store.server.window import Window
+from towline.store.server.window import Kind, Window
 from towline.store.wire import MAX_HEADER_BYTES, MAX_LEADER_HEADER_BYTES, Chunks, Exchange, Header, Wire, decode
 
 _TRANSFERS_AT_ONCE = 32  # of each kind and for each site, so that one cannot starve or deadlock another
@@ -245,15 +245,16 @@ class Requests:
         if isinstance(request, Put):
             if self._store.medium.writes_hung_s:  # what it took in would stay in memory, even once the caller had gone
                 await wire.while_working(asyncio.ensure_future(self._store.medium.until_not_hung()))
-            transfer, is_small = self._line.write(request.hold, urgency, request.priority), size_bytes < BULK_BYTES
+            transfer = self._line.write(request.hold, urgency, request.priority)
+            kind = Kind.SMALL if size_bytes < BULK_BYTES else Kind.REPEAT if request.is_repeat else Kind.USUAL
         else:
-            transfer, is_small = self._reads[urgency], False
+            transfer, kind = self._reads[urgency], Kind.USUAL
             uplink = self.sender.uplink
             if wire.peer.site != self._site and urgency >= Urgency.PERIODIC and uplink.must_wait(urgency):
                 await wire.while_working(asyncio.ensure_future(uplink.await_turn(urgency)))
         window = self._windows[type(request), wire.peer.site]
-        if not (place := window.try_enter(transfer, is_small=is_small)):
-            entering = asyncio.ensure_future(window.enter(transfer, is_small=is_small))
+        if not (place := window.try_enter(transfer, kind)):
+            entering = asyncio.ensure_future(window.enter(transfer, kind))
             try:
                 place = await wire.while_working(entering)
             except BaseException:

@@ -5,10 +5,12 @@ time, or more if that raises the rate, as it does when the other end is the slow
 
 - More urgent work does not wait for less urgent work to end, since a gateway may be holding that back.
 - Small transfers pass all others, for up to half of the bytes.
+- A repeat of a request that is late elsewhere goes last in its urgency, since the first may only be in line there.
 - A request that takes far longer than the others stops counting. A transfer with many of those goes last.
 """
 
 import asyncio
+import enum
 import math
 from collections import Counter, deque
 from dataclasses import dataclass
@@ -25,6 +27,12 @@ _FULL_BYTES = MAX_CHUNK_BYTES // 8  # a smaller request says nothing of the rate
 _LEAST_OVERDUE_S, _OVERDUE_FACTOR = 1.0, 4
 _LEAST_SAMPLES, _LEAST_ROUND_S = 4, 0.05
 _PASSING = -1  # in place of the urgency of a small transfer
+
+
+class Kind(enum.Enum):
+    """Of one request, whatever its transfer is like."""
+
+    USUAL, SMALL, REPEAT = range(3)
 
 
 @dataclass(eq=False)
@@ -66,7 +74,7 @@ class Window:
         self._passed_bytes = 0  # by how much small transfers are ahead of the large ones that wait
         self._taken: dict[Place, None] = {}  # oldest first
         self._waiting: dict[
-            tuple[Transfer, bool], deque[asyncio.Future[Place]]
+            tuple[Transfer, Kind], deque[asyncio.Future[Place]]
         ] = {}  # one for each request in progress
         self._timer: asyncio.TimerHandle | None = None
 
@@ -74,17 +82,16 @@ class Window:
     def places(self) -> int:
         return self._width.places(self._fitting)
 
-    def try_enter(self, transfer: Transfer, *, is_small: bool = False) -> Place | None:
-        """`is_small`: this request is, whatever the size of its transfer."""
-        if self._waiting or not self._has_room(level := self._level(transfer, is_small)):
+    def try_enter(self, transfer: Transfer, kind: Kind = Kind.USUAL) -> Place | None:
+        if self._waiting or not self._has_room(level := self._level(transfer, kind)):
             return None
         return self._give(transfer, level, None)
 
-    async def enter(self, transfer: Transfer, *, is_small: bool = False) -> Place:
-        if place := self.try_enter(transfer, is_small=is_small):
+    async def enter(self, transfer: Transfer, kind: Kind = Kind.USUAL) -> Place:
+        if place := self.try_enter(transfer, kind):
             return place
         given: asyncio.Future[Place] = asyncio.get_running_loop().create_future()
-        self._waiting.setdefault((transfer, is_small), deque()).append(given)
+        self._waiting.setdefault((transfer, kind), deque()).append(given)
         transfer.waiting += 1
         transfer.count(0)
         try:
@@ -98,8 +105,8 @@ class Window:
         finally:
             transfer.waiting -= 1
 
-    def _level(self, transfer: Transfer, is_small: bool) -> int:
-        may_pass = is_small or (transfer.is_small and self._passed_bytes < SMALL_BYTES)
+    def _level(self, transfer: Transfer, kind: Kind) -> int:
+        may_pass = kind is Kind.SMALL or (transfer.is_small and self._passed_bytes < SMALL_BYTES)
         return _PASSING if may_pass else transfer.urgency
 
     def _overdue_after_s(self) -> float:
@@ -124,14 +131,20 @@ class Window:
         def is_stalled(transfer: Transfer) -> bool:
             return overdue[transfer] >= min(self.places, math.ceil(self.most / 4))
 
-        def order(key: tuple[Transfer, bool]) -> tuple[bool, int, bool, Rank]:
+        def order(key: tuple[Transfer, Kind]) -> tuple[bool, int, bool, bool, Rank]:
             transfer, level = key[0], self._level(*key)
-            return is_stalled(transfer), level, transfer.is_small and level != _PASSING, transfer.rank
+            return (
+                is_stalled(transfer),
+                level,
+                key[1] is Kind.REPEAT,
+                transfer.is_small and level != _PASSING,
+                transfer.rank,
+            )
 
         while self._waiting:
-            transfer, is_small = key = min(self._waiting, key=order)
+            transfer, kind = key = min(self._waiting, key=order)
             if not (given := self._waiting[key][0]).cancelled():
-                if not self._has_room(level := self._level(transfer, is_small)):
+                if not self._has_room(level := self._level(transfer, kind)):
                     break
                 if is_stalled(transfer) and transfer.under_way >= max(self.most // 2, self.places):
                     break
@@ -154,7 +167,7 @@ class Window:
             self._measure(place, max(now_s() - place.began_s, 1e-6))
         if place.level != _PASSING:
             self._passed_bytes = max(self._passed_bytes - moved_bytes, 0)
-        elif any(not (transfer.is_small or is_small) for transfer, is_small in self._waiting):
+        elif any(not (transfer.is_small or kind is Kind.SMALL) for transfer, kind in self._waiting):
             self._passed_bytes = min(self._passed_bytes + moved_bytes, 2 * SMALL_BYTES)
         del self._taken[place]
         place.transfer.under_way -= 1
