@@ -90,15 +90,18 @@ def send(home, site, address, args, turn, together, results):
     results.put((statistics.median(trips_s), frames * FRAME_BYTES / (time.perf_counter() - start_s)))
 
 
-def measure(home, site, args):
+def measure(home, site, args, gateways):
     streams = args.streams
-    results, turn, together = multiprocessing.Queue(), multiprocessing.Lock(), multiprocessing.Barrier(streams)
+    results, turn, together = multiprocessing.Queue(), multiprocessing.Lock(), multiprocessing.Barrier(streams + 1)
     for address in [free_address() for _ in range(streams)]:
         multiprocessing.Process(target=receive, args=(home, address), daemon=True).start()
         arguments = (home, site, address, args, turn, together, results)
         multiprocessing.Process(target=send, args=arguments, daemon=True).start()
+    for _ in range(2):  # the senders have connected, and then have ended their pings
+        together.wait(120)
+    before_s = cpu_s(gateways)
     trips_s, rates = zip(*(results.get(timeout=120) for _ in range(streams)), strict=True)
-    return statistics.median(trips_s), sum(rates)
+    return statistics.median(trips_s), sum(rates), cpu_s(gateways) - before_s
 
 
 def cpu_s(gateways):
@@ -120,11 +123,9 @@ def main():
         gateways = [service.start(home) for service in services(home.deployment) if service.kind == "gateway"]
         try:
             for label, site in (("direct", "far"), ("through two gateways", "near")):
-                before_s = cpu_s(gateways)
-                trip_s, bytes_s = measure(home.path, site, args)
+                trip_s, bytes_s, spent_s = measure(home.path, site, args, gateways)
                 print(f"{label}: round trip {trip_s * 1e6:.0f} us, {bytes_s / 1e9:.2f} GB/s")
-            spent_s = cpu_s(gateways) - before_s
-            print(f"each gateway used at most {spent_s / args.seconds / (bytes_s / 1e9):.2f} cores per GB/s")
+            print(f"each gateway used {spent_s / args.seconds / (bytes_s / 1e9):.2f} cores per GB/s")
         finally:
             for gateway in gateways:
                 gateway.terminate()
