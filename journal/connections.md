@@ -17,7 +17,7 @@ same gateways, and three separate mechanisms would have meant three sets of secu
 
 The handshake runs over `ssl.MemoryBIO`, with a length before each flight, so neither end reads past it and the socket can be
 handed to `splice` or to another thread afterwards. It costs two round trips. A dial between sites has four handshakes, two of
-which cross the WAN: about five round trips with TCP's own. Connections are long-lived, so this was not tuned.
+which cross the WAN: about five round trips with TCP's own. Connections are long-lived, so this was not tuned. [Stores' connections](shared-connections.md) later proved not to be.
 
 ## Things that fell out of it
 
