@@ -33,7 +33,7 @@ def _submit(client, args, inputs, members, sites, **options):
         sites=sites,
         **options,
     )
-    return client.submit(job) if members else []
+    return client.submit(job)
 
 
 def _move_once(client, jobs, source, target, after_s):
@@ -92,7 +92,7 @@ def run(args, layout):
         record = {"ranks": args.ranks, "rank_mb": args.rank_mb, "steps": args.steps, "status_s": []}
         record["began_at"] = time.time()
         record["members"] = _submit(client, args, inputs, args.members, sites)
-        record["controls"] = _submit(client, args, inputs, controls, [CALM], checkpoint_every="24h")
+        record["controls"] = _submit(client, args, inputs, controls, [CALM], checkpoint_every="24h") if controls else []
         if args.move_after_s:
             record["move_ordered_at"] = _move_once(client, record["members"], *sites[:2], args.move_after_s)
         _watch(client, jobs := record["members"] + record["controls"], record, record["began_at"] + args.most_s)
