@@ -1,6 +1,10 @@
 """Who goes first. How much time that saves is for `benchmarks/transfers.py`."""
 
 import asyncio
+import tempfile
+from pathlib import Path
+
+import pytest
 
 from tests.store.steps import CUT, SIZES, assert_readable, write
 from tests.support.stores import Stores
@@ -65,16 +69,26 @@ async def test_an_upload_leaves_a_server_that_turns_out_to_be_slow(tmp_path, mon
         await assert_readable(stores.client("a"), chunks)
 
 
-async def test_work_avoids_a_slow_server_which_is_named(tmp_path, monkeypatch):
-    async with Stores(tmp_path / "home", "a", servers=3) as stores, asyncio.timeout(120):
+@pytest.fixture
+def in_memory():
+    """Beside servers on a disk that other tests keep busy, none would stand out as slow."""
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as name:
+        yield Path(name)
+
+
+async def test_work_avoids_a_slow_server_which_is_named(tmp_path, in_memory, monkeypatch):
+    async with Stores(in_memory, "a", servers=3) as stores, asyncio.timeout(120):
         for name, value in (switch := DiskSwitch(tmp_path / "switch")).environment.items():
             monkeypatch.setenv(name, value)
         stores.kill("a", 1)
         await stores.start("a", 1)
         switch.limit_iops(2)
-        admin = stores.admin()
-        while not any("store 1 at a is slow" in text for text in (await admin.usage("a")).slow):
-            pass
+        admin, lags_s = stores.admin(), [None]
+        while True:  # a lag that still grows is that of one commit, which counts only until it has ended
+            is_named = any("store 1 at a is slow" in text for text in (await admin.usage("a")).slow)
+            lags_s.append(admin._fleet.servers("a")[1].lag_s)
+            if is_named and lags_s[-1] == lags_s[-2]:
+                break
         _, chunks = await write(stores.client("a"), "a", Hold.of_upload("inputs"), SIZES * 4)
         assert stores.blobs("a") and not list(stores.path("a", 1).glob("chunks/*/*"))
         await assert_readable(stores.client("a"), chunks)

@@ -7,6 +7,8 @@ from pathlib import Path
 
 import pytest
 
+from tests.support.patience import run_patiently
+
 TOWLINE = Path(sys.executable).with_name("towline")
 
 
@@ -16,15 +18,7 @@ class Command:
         self.env = {**os.environ, "TOWLINE_HOME": str(home), "XDG_STATE_HOME": str(cwd.parent / "state")}
 
     def __call__(self, *words, status=0, input="", **env):
-        done = subprocess.run(
-            [self.program, *map(str, words)],
-            cwd=self.cwd,
-            env={**self.env, **env},
-            input=input,
-            capture_output=True,
-            text=True,
-            timeout=200,
-        )
+        done = run_patiently([self.program, *map(str, words)], 200, input, cwd=self.cwd, env={**self.env, **env})
         assert done.returncode == status, f"towline {words} gave {done.returncode}:\n{done.stderr}"
         assert "Traceback" not in done.stderr
         return done

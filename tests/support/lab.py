@@ -18,7 +18,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from tests.support.patience import Patience
+from tests.support.patience import Patience, run_patiently
 from towline import lab as labs
 from towline.sim.trace import Trace
 
@@ -78,7 +78,7 @@ class DrivenLab(labs.Lab):
 
     def towline(self, *arguments, cwd=None, check=True, timeout_s=300):
         command = [Path(sys.executable).with_name("towline"), *map(str, arguments)]
-        done = subprocess.run(command, cwd=cwd, env=self.env, capture_output=True, text=True, timeout=timeout_s)
+        done = run_patiently(command, timeout_s, cwd=cwd, env=self.env)
         assert not check or done.returncode == 0, f"towline {arguments} gave {done.returncode}:\n{done.stderr}"
         return done
 

@@ -1,6 +1,7 @@
 """Limits on waits that a busy machine does not use up."""
 
 import asyncio
+import subprocess
 import time
 from pathlib import Path
 
@@ -43,3 +44,21 @@ async def patiently(work, limit_s):
         return task.result()
     finally:
         task.cancel()
+
+
+def run_patiently(command, limit_s, input=None, **options):
+    """As `subprocess.run` with text captured, and a limit that a busy machine stretches."""
+    patience, pipe = Patience(limit_s), subprocess.PIPE
+    stdin = None if input is None else pipe
+    with subprocess.Popen(command, stdin=stdin, stdout=pipe, stderr=pipe, text=True, **options) as process:
+        try:
+            while True:
+                try:
+                    printed = process.communicate(input, max(limit_s - patience.waited_s, limit_s / 10))
+                    return subprocess.CompletedProcess(command, process.returncode, *printed)
+                except subprocess.TimeoutExpired:
+                    if patience.is_over:
+                        raise
+                    input = None  # it may be given only once
+        finally:
+            process.kill()
