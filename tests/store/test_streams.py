@@ -53,6 +53,8 @@ class Site:
     def ranked(self, *_):
         return self.hosts
 
+    servers = ranked
+
     def is_slow_or_hung(self, host):
         return host.is_hung()
 
@@ -84,7 +86,7 @@ class Site:
 @pytest.fixture
 async def site_of(monkeypatch):
     sites = []
-    monkeypatch.setattr(streams, "now_s", lambda: sites[0].now_s)
+    monkeypatch.setattr(streams, "now_s", lambda: sites[0].now_s if sites else 0.0)
     monkeypatch.setattr(streams, "until_hung", lambda hosts: hosts[0].hung.wait())
     yield lambda count: sites.append(Site(count)) or sites[0]
     await cancel_all(sites[0].writes)
@@ -125,6 +127,19 @@ async def test_a_prompt_server_gets_several_large_requests(site_of):
     await (site := site_of(1)).offer(40)
     await site.pass_time(0.01, site.hosts)
     assert [len(chunks) for chunks, _ in site.hosts[0].requests] == [8, 8, 8]
+
+
+@pytest.mark.parametrize(("servers", "commit_s"), [(1, 5), (2, 0.4)])
+async def test_requests_grow_though_each_commit_is_slow(site_of, servers, commit_s):
+    await (site := site_of(servers)).offer(200)
+    for _ in range(10):
+        await site.pass_time(commit_s)
+        for host, _ in [(host, request) for host in site.hosts for request in host.requests]:
+            host.answer()
+        await site.pass_time(0)
+        if any(len(chunks) == 8 for host in site.hosts for chunks, _ in host.requests):
+            return
+    pytest.fail("they stayed small")
 
 
 async def test_a_block_fails_only_once_every_server_has_refused_it(site_of):

@@ -23,10 +23,13 @@ from towline.store.remote import Server
 from towline.store.wire import MAX_REQUEST_MESSAGES, Chunks
 
 _WIDTHS = {0: 1, MAX_CHUNK_BYTES + 1: 2, 32 << 20: 4, 1 << 30: 8}  # servers, by the bytes that a node writes
-_REQUEST_S = 0.25  # a request carries what its server has lately taken in this time
+# A request carries what its server has lately taken in this time, or in this share of the write's age. A shorter time
+# would keep requests small wherever each commit is slow.
+_REQUEST_S, _REQUEST_SHARE = 1.0, 0.125
 _LEAST_BYTES = MAX_CHUNK_BYTES  # that it may carry all the same
 _TELLING_BYTES = 256 << 10  # a smaller request says little of a server's pace
-_PROMPT_S, _PROMPT_DEPTH = 0.5, 3  # a server that answers so soon would idle between requests, so it gets several
+_PROMPT_DEPTH = 3  # requests at once, for a server that answers within that time and would idle between them
+_LEAST_SLOW_S = 0.5
 _LEAST_LATE_S, _TIMES_LATE = 1.0, 2
 _TIMES_SLOWER = 3
 _AVOIDED_S = 2.0  # after a refusal
@@ -71,7 +74,7 @@ class _Pace:
 
     @property
     def bytes_s(self) -> float:
-        return self.size_bytes / max(self.took_s, 1e-6)
+        return max(self.size_bytes, 1) / max(self.took_s, 1e-6)
 
 
 class Streams:
@@ -79,7 +82,7 @@ class Streams:
         self._fleet, self._site, self._put = fleet, site, put
         self._waiting: deque[_Block] = deque()  # bounded by the callers
         self._requests: dict[_Request, asyncio.Task[StoreError | None]] = {}
-        self._offered_bytes = 0
+        self._offered_bytes, self._began_s = 0, now_s()
         self._paces: dict[Server, _Pace] = {}
         self._left_at_s: dict[Server, float] = {}  # the slow ones, which come after all others
         self._avoided_until_s: dict[Server, float] = {}
@@ -133,9 +136,14 @@ class Streams:
     def _count_at(self, server: Server) -> int:
         return sum(request.server is server for request in self._requests)
 
+    def _request_s(self) -> float:
+        if len(self._fleet.servers(self._site)) == 1:  # no other could take what it leaves
+            return math.inf
+        return max(_REQUEST_S, _REQUEST_SHARE * (now_s() - self._began_s))
+
     def _depth(self, server: Server, width: int) -> int:
         """A server gives a free place to the next in line that has a request waiting, so a cut always keeps a few."""
-        is_prompt = (pace := self._paces.get(server)) and pace.took_s < _PROMPT_S
+        is_prompt = (pace := self._paces.get(server)) and pace.took_s < self._request_s()
         return _PROMPT_DEPTH if is_prompt else math.ceil(_PROMPT_DEPTH / width) if pace else 1
 
     def _may_take(self, server: Server, block: _Block) -> bool:
@@ -145,7 +153,7 @@ class Streams:
 
     def _take_for(self, server: Server) -> list[_Block]:
         pace, taken = self._paces.get(server), list[_Block]()
-        room_bytes = max(_LEAST_BYTES, pace.bytes_s * _REQUEST_S if pace else 0)
+        room_bytes = max(_LEAST_BYTES, pace.bytes_s * self._request_s() if pace else 0)
         most = 1 if server in self._nearly_full else MAX_REQUEST_MESSAGES
         for block in [block for block in self._waiting if self._may_take(server, block)][:most]:
             if taken and block.size_bytes > room_bytes:
@@ -231,7 +239,7 @@ class Streams:
         best_bytes_s = max(each.bytes_s for each in self._paces.values())
         if (
             pace.size_bytes >= _TELLING_BYTES
-            and pace.took_s > _PROMPT_S
+            and pace.took_s > _LEAST_SLOW_S
             and _TIMES_SLOWER * pace.bytes_s < best_bytes_s
         ):
             self._left_at_s[server] = now_s()
