@@ -58,7 +58,7 @@ to is read and stored once. [paths.md](paths.md) says what is sent, and what is 
 
 ## How data moves
 
-A proxy writes to its own site. Each chunk ranks the site's servers by a hash, and goes to the first that is up and has room.
+A proxy writes to [a few servers of its own site](../few-streams.md), as each is free. A chunk of an upload ranks the servers by a hash, and goes to the first that is up and has room.
 That server offers it to the second site, which pulls it at once, so the copy overlaps the write. The coordinator then asks
 both sites to confirm all that the checkpoint's root reaches, and they pull whatever is missing.
 

@@ -1,0 +1,25 @@
+# Reading a move's memory ahead, at any size
+
+**Problem.** A cut's root is written last, and ranks can only be rebuilt from the root. Until then the next node kept chunks in a cache of at most 4 GB, for 30 s, from one old node.
+For a member of 138 GB the new nodes fetched 31 GB early, lost them, and fetched all 138 again. An earlier build of this design, whose code was not kept, had no such cache, and
+beginning at the root cost it 11 of 84 s.
+
+## Decisions
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| Where do chunks wait for the root? | Decoded, in the new ranks; or as they are, in the proxy | In the proxy, in the memory that the early launch's slots may use. Each is freed as its rank is filled, so the two together never exceed the image. A rank's mappings need its files, which only the root names. |
+| For how long? | A fixed time; or the early launch's life | The launch's. It has the slots, so it has the memory. |
+| Who calls whom? | The old node, told with the order to cut; or the new one | The new one. See below. |
+
+So the ranks' own memory is **not** filled before the root. What that leaves is decoding, about 0.7 core-s/GB on all of a node's cores. It overlaps with the rest of the copy, which ends
+after the write. From the root on, chunks go straight into the ranks, at most 128 MB ahead of them, and a process that waits for a chunk holds no turn that another could use.
+
+**Wrong guess.** The first build kept the old direction, and passed its tests. In `benchmarks.wide_site move` the cards' counters then showed that the new site's hosts sent nothing until the
+write had ended. The new pilot had started 2.5 s after the order to cut, which therefore named no next nodes. That is the usual case where a successor is not running yet.
+Now an early launch names the former nodes, and each new node asks those that have its slots. They answer with all that they have written so far. That also follows ranks whose node
+is split between two, of which one used to get everything.
+
+With it the third leg runs beside the other two (`few-streams.md`). Its own share of the gain was not separated from that of the copy's repairs, which came with it.
+
+**The price.** Every early launch dials each of its former nodes, however small the job. Nothing is read ahead on a node whose slots are still taken.
