@@ -22,4 +22,17 @@ is split between two, of which one used to get everything.
 
 With it the third leg runs beside the other two (`few-streams.md`). Its own share of the gain was not separated from that of the copy's repairs, which came with it.
 
-**The price.** Every early launch dials each of its former nodes, however small the job. Nothing is read ahead on a node whose slots are still taken.
+## A restore at a third site
+
+On separate machines, at an eighth of the main job's size, a node's ranks were mostly loaded in 1 to 5 s. For the five slowest restores that took 7 to 24 s, and equally long on all eight nodes.
+Each had been placed at a site that held neither copy. Every chunk was then a request of its own to a server there, which searched the far site's servers for it. That search had been cheap while a chunk lay where
+its hash said. Now the node names its missing chunks to its site (`Bring`), whose dealer copies them as for any other copy. If that fails or stalls for half a lease, the search runs as before.
+
+Four readers of 64 chunks of 0.7 MB, with six servers a site on one loaded machine, twice each in turn:
+
+| | Seconds | Stores' and gateways' core-s |
+|---|---|---|
+| A search for each chunk | 7.3, 5.7 | 14.8, 8.0 |
+| One copy | 1.9, 2.0 | 2.7, 2.1 |
+
+**The price of reading ahead.** Every early launch dials each of its former nodes, however small the job. Nothing is read ahead on a node whose slots are still taken.

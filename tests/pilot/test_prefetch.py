@@ -8,12 +8,16 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
+from tests.store.steps import write
+from tests.support.stores import Stores
 from towline.host.tasks import Tasks
 from towline.pilot.node import prefetch
 from towline.pilot.node.arrivals import Arrivals
 from towline.protocol.base import Endpoint
 from towline.protocol.orders import EarlyLaunch, Exited, FormerNodes, Started
+from towline.protocol.transfers import Urgency
 from towline.store.carrying import Cargo
+from towline.store.reader import NearestReader
 
 HOLD = """if True:
     import hashlib, os, sys, time
@@ -116,6 +120,29 @@ async def test_each_chunk_is_read_once_and_only_after_it_has_arrived(room):
     assert sorted(site.reads) == sorted(["stale", *chunks]) and not site.cargo.size_bytes
     site.pages.stop_waiting()
     await site.tasks.close()
+
+
+@pytest.mark.parametrize("quota_bytes", [None, 1], ids=["with room", "full"])
+async def test_a_restore_at_a_site_without_a_copy_searches_only_if_the_site_cannot_take_one(
+    tmp_path, monkeypatch, quota_bytes
+):
+    stores, searched, search = Stores(tmp_path, lease_s=600), [], NearestReader._search
+    for config in stores.home.deployment.sites["b"].stores:
+        config.quota_bytes = quota_bytes
+    monkeypatch.setattr(NearestReader, "_search", lambda reader, chunk: searched.append(chunk) or search(reader, chunk))
+    monkeypatch.setattr("towline.store.remote.Server.promptly", lambda server, call, *_: call)  # for a busy machine
+    async with stores:
+        _, chunks = await write(stores.client("a"), "a", sizes=[200_000] * 40)
+        client, tasks = stores.client("b"), Tasks()
+        reader = client.node_reader(["a"], Urgency.RESTART, None)
+        pages = prefetch.PageChunks(reader, Arrivals(reader), client.cargo(1 << 30), tasks)
+        pages.stop_waiting()
+        pages.expect_only([list(chunks)])
+        for digest, data in chunks.items():
+            await pages.wait_for(digest)
+            assert bytes(await pages.get(digest)) == data
+        await tasks.close()
+    assert len(searched) == 40 if quota_bytes else len(searched) < 20
 
 
 async def test_a_next_node_hears_of_its_own_slots_chunks_in_each_cut_however_late_it_asks():

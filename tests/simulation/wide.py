@@ -20,6 +20,7 @@ LIMITS: list[tuple[object, str, object]] = [
     (streams, "_LEAST_BYTES", 1),
     (streams, "_TELLING_BYTES", 1),
     (reader, "_LEAST_SHARED_BYTES", 1),
+    (reader, "_LEAST_BROUGHT", 1),
     (sharing, "_PIECE_BYTES", 100),
 ]
 

@@ -134,7 +134,7 @@ async def test_requests_grow_though_each_commit_is_slow(site_of, servers, commit
     await (site := site_of(servers)).offer(200)
     for _ in range(10):
         await site.pass_time(commit_s)
-        for host, _ in [(host, request) for host in site.hosts for request in host.requests]:
+        for host in [each for each in site.hosts for _ in each.requests]:
             host.answer()
         await site.pass_time(0)
         if any(len(chunks) == 8 for host in site.hosts for chunks, _ in host.requests):

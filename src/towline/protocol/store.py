@@ -170,6 +170,15 @@ class Locate(Message):
     wait_s: Annotated[float, msgspec.Meta(ge=0, le=10)] = 0.0  # for so long, it waits until the site has any of them
 
 
+class Bring(Message):
+    """From a node that is about to read these. -> None, once its site has copied them. No cut counts for that."""
+
+    digests: Digests
+    sources: Sites
+    urgency: Urgency
+    name: Annotated[str, msgspec.Meta(max_length=200)]  # of the copy, in the site's line
+
+
 class JoinChains(Message):
     """-> dict[Digest, str]: the address of the node to get each from, if any. See `store/server/reader_chains.py`."""
 
@@ -507,7 +516,7 @@ class GetUsage(Message):
 Request = (
     Claim | Put | Get | GetThrough | Pull | Offer | WarmUp | Reserve | SurveyChunks | GetNames | ListKeys | GiveUp
     | FindBlobs | OpenPacks | HandOver | DropPack | WatchTurn | LeaveReport | Deliver | ListDelivered | ReadInPlace
-    | Carry | Carried | Locate | JoinChains
+    | Carry | Carried | Locate | Bring | JoinChains
     | CompareTallies | Steer | Fetch | SealPack | Awaited | FollowCopies
     | MakeDurable | CheckRoot | BeginCollection | MarkRoots | CheckRoots | Sweep | NoteHalt | GetUsage | MirrorRequest
     | SurveyDataset | ListDataset | ReadDataset | StoreDatasetFiles

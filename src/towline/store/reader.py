@@ -7,12 +7,14 @@
 """
 
 import asyncio
+import contextlib
 import copy
 import functools
 from collections.abc import Callable, Sequence
 
+from towline.host.tasks import batches, first_of, for_each
 from towline.protocol.base import Digest
-from towline.protocol.store import GetThrough
+from towline.protocol.store import MAX_DIGESTS, Bring, GetThrough
 from towline.protocol.transfers import Urgency
 from towline.store.api import Data, Share, StoreError, is_in_dataset, is_in_place
 from towline.store.batched_reads import BatchedReads
@@ -25,6 +27,7 @@ from towline.store.manifest import load_manifest
 from towline.store.remote import Server
 
 _LEAST_SHARED_BYTES = 64 << 10  # a server sends less sooner than another node could be dialled
+_LEAST_BROUGHT = 16  # fewer chunks are searched for sooner than a copy could store them
 
 
 class NearestReader:
@@ -116,6 +119,31 @@ class NearestReader:
         self._locator.expect(chunks)
         if self._direct:
             self._direct.expect(chunks)
+
+    async def bring(self, chunks: Sequence[Digest]) -> None:
+        """Has the caller's site copy those that it lacks, which costs far less than a search for each.
+
+        It only saves time, so it ends after any trouble, and once nothing has been seen to arrive for a while.
+        """
+        fleet, locator = self._fleet, self._locator
+        if self._here != self._nearest or len(self._sites) == 1 or len(chunks) < _LEAST_BROUGHT:
+            return
+        here = {chunk for batch in batches(chunks, MAX_DIGESTS) for chunk in await locator.ask(batch)}
+        if len(missing := [chunk for chunk in dict.fromkeys(chunks) if chunk not in here]) < _LEAST_BROUGHT:
+            return
+        server, name = fleet.ranked(self._here, fleet.pack_key)[0], f"restore {missing[0]}"
+
+        async def ask(batch: Sequence[Digest]) -> None:
+            request = Bring(digests=list(batch), sources=list(self._likely), urgency=self._urgency, name=name)
+            await server.promptly(server.call(request))
+
+        async def until_stalled() -> None:
+            count = -1
+            while count != (count := locator.found_count):
+                await asyncio.sleep(fleet.network.silence_s)
+
+        with contextlib.suppress(StoreError):
+            await first_of(for_each(batches(missing, MAX_DIGESTS), ask, 2), until_stalled)
 
     async def has_arrived(self, chunk: Digest) -> bool:
         """Whether the caller's site holds it by now, or has no store to wait for."""

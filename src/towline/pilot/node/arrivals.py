@@ -23,10 +23,10 @@ class Arrivals:
         self._reader = reader
         self._awaited: dict[Digest, list[asyncio.Future[None]]] = {}
         self._asking: asyncio.Task[None] | None = None
-        self._is_over = False
+        self.is_over = False
 
     async def wait_for(self, chunk: Digest) -> None:
-        if self._is_over:
+        if self.is_over:
             return
         arrival = asyncio.get_running_loop().create_future()
         self._awaited.setdefault(chunk, []).append(arrival)
@@ -38,7 +38,7 @@ class Arrivals:
 
     def stop_waiting(self) -> None:
         """Lets every caller go on, now and from now on."""
-        self._is_over = True
+        self.is_over = True
         if self._asking:
             self._asking.cancel()
         for chunk in list(self._awaited):

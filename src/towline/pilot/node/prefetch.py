@@ -3,6 +3,8 @@
 A cut's root is written last. So while it is being written, each new node asks the old ones for the names of its ranks'
 chunks, and fetches each as it reaches its site. A chunk waits in the memory that its rank is about to take, for as long
 as the early launch lasts, and is freed as the rank is filled from it. What the root does not name is dropped.
+
+A restore at a site that has no copy of the checkpoint asks for one of its own chunks, and reads them as they arrive.
 """
 
 import asyncio
@@ -17,8 +19,9 @@ from towline.net.link import Link
 from towline.pilot.node.arrivals import Arrivals
 from towline.protocol.base import Digest
 from towline.protocol.gang import AwaitChunks, Coming
-from towline.store.api import Data, Reader, StoreError
+from towline.store.api import Data, StoreError
 from towline.store.carrying import Cargo
+from towline.store.reader import NearestReader
 
 MEMORY_SHARE = 0.75  # of what the launch's slots may use
 _AHEAD_BYTES = 128 << 20  # once the ranks are being filled, since more would only touch fresh memory
@@ -68,9 +71,9 @@ class Announcer:
 class PageChunks:
     """Implements `Pages` for one launch. Each chunk is fetched once, by whichever comes to it first."""
 
-    def __init__(self, reader: Reader, arrivals: Arrivals, cargo: Cargo, tasks: Tasks) -> None:
+    def __init__(self, reader: NearestReader, arrivals: Arrivals, cargo: Cargo, tasks: Tasks) -> None:
         self._reader, self._arrivals, self._cargo, self._tasks = reader, arrivals, cargo, tasks
-        cargo.on_arrival = arrivals.let_go
+        cargo.on_arrival, self._stop_awaiting_copy = arrivals.let_go, arrivals.stop_waiting
         self._coming: OrderedDict[Digest, None] = OrderedDict()  # in the order in which they are to be read
         self._wanted: set[Digest] = set()  # those that the restore has yet to take, as far as they are known
         self._reading: dict[Digest, asyncio.Task[None]] = {}
@@ -97,6 +100,10 @@ class PageChunks:
         self._cargo.keep_only(needed)
         side_by_side = [chunk for turn in itertools.zip_longest(*chunks) for chunk in turn if chunk]
         self._reader.expect(side_by_side)
+        if self._arrivals.is_over:  # no copy is coming, though the site may lack the checkpoint
+            self._arrivals = arrivals = Arrivals(self._reader)
+            bringing = self._tasks.start(self._reader.bring(side_by_side))
+            bringing.add_done_callback(lambda _: arrivals.stop_waiting())
         self._add(side_by_side)
         self._freed.notify()
 
@@ -156,7 +163,7 @@ class PageChunks:
 
     def stop_waiting(self) -> None:
         """No copy is coming, or it has come."""
-        self._arrivals.stop_waiting()
+        self._stop_awaiting_copy()
         self._cargo.stop()
 
     def free(self) -> None:

@@ -25,6 +25,7 @@ from towline.protocol.store import (
     IN_DOUBT,
     Awaited,
     BeginCollection,
+    Bring,
     CheckRoot,
     CheckRoots,
     Claim,
@@ -112,7 +113,7 @@ _ROLES: list[tuple[tuple[type, ...], set[Role]]] = [
     ((Offer, Pull, Fetch, SealPack, Awaited, FollowCopies), {"store"}),
     ((Reserve, SurveyChunks, GetNames, ListKeys, GiveUp), {"store"}),
     ((FindBlobs, OpenPacks, HandOver, DropPack, WatchTurn, LeaveReport, Carry, Carried), {"proxy"}),
-    ((JoinChains,), {"proxy"}),
+    ((Bring, JoinChains), {"proxy"}),
     ((WarmUp,), {"proxy", "store"}),
     ((MakeDurable, CheckRoot, BeginCollection, MarkRoots, CheckRoots, Sweep, NoteHalt), {"coordinator"}),
     ((ReadMirror, UpdateMirror, RefillMirror), {"coordinator"}),
@@ -302,6 +303,10 @@ class Requests:
                 return await self.sender.of_chunks(peer, [data], request.urgency)
             case Locate():
                 return await self._directory.locate(request)
+            case Bring(digests=digests, sources=sources, urgency=urgency, name=name):
+                pull = Pull(digests=digests, sources=sources, urgency=urgency, root=name)
+                await self._fleet.ask_dealer(self._site, pull, dict)
+                return None
             case JoinChains():
                 return self._reader_chains.join(peer.site, request)
             case FindBlobs():
