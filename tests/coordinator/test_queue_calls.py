@@ -99,6 +99,7 @@ def test_a_dependency_is_found_without_a_look_at_other_jobs(scene, monkeypatch):
 def test_a_rerun_of_a_whole_chain_makes_each_leg_once_and_with_its_own_limit(scene):
     call(scene)
     run_caller(scene)
+    scene.until(lambda: scene.record("3").outcome)
     request = api.Rerun(key="again", ids=["2", "3"], max_time_s=9999.0)
     assert scene.ask(request, Identity("user", scene.record("2").user)) == ["4"]
     assert run_caller(scene, "4").specs["5"].max_time_s == 9999.0

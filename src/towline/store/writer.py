@@ -247,15 +247,15 @@ class SiteWriter:
 
     async def _spread(self, site: str, chunks: Chunks) -> None:
         def place(server: Server, digests: list[Digest]) -> Awaitable[None]:
-            return self._store_at(server, {digest: chunks[digest] for digest in digests})
+            return self._store_at(server, {digest: chunks[digest] for digest in digests}, was_slow=server in slow)
 
+        slow = set(filter(self._fleet.is_slow, self._fleet.servers(site)))  # when the servers are chosen
         await self._fleet.spread(site, chunks, place, patient=self._hold.epoch > 0)
 
-    async def _store_at(self, server: Server, chunks: Chunks) -> None:
-        was_slow = self._fleet.is_slow(server)
+    async def _store_at(self, server: Server, chunks: Chunks, *, was_slow: bool) -> None:
         had = await self._claim(server, list(chunks))
         missing = {digest: data for digest, data in chunks.items() if digest not in had}
-        if missing and self._fleet.is_slow(server) and not was_slow:  # its answer has just said so
+        if missing and self._fleet.is_slow(server) and not was_slow:  # an answer has said so since
             await self._spread(server.site, missing)
         elif missing:
             await self._put_at(server, missing)
