@@ -30,3 +30,25 @@ These options were weighed by reading, and not built.
 | Count any change of a file that was only tested | `[ -f log ]` would fail each job of an array that appends to that log. |
 
 **What it costs.** The text does not show which commands ran, nor what became of a name. A job that copies `*.nml` and uses one of them fails if the user has added another by then, unless that was for the next submission of the same script. [A job whose scripts do not explain its listing misses another job's file](bugs/listing-misses-other-jobs-file.md) in silence.
+
+## Every name counts, unless the listing is explained
+
+All of the above lets a listing pass unless the scripts prove what it was for. That left three silent wrong results, each of them ordinary: a variable in a pattern, a list of names in a file, and a removed name. The rule is now the other way round, so a gap in the reading of scripts fails a job and names the file.
+
+- The job records which kind of program listed: a shell, `ls`, `find`, Python or another. A pattern explains only its own kind, so `ls -lt | head` no longer hides a model's listing.
+- A variable in a pattern stands for anything. A pattern in a variable, in `eval` or in `sh -c` leaves every listing by a shell unexplained.
+- Other jobs' names count like the user's, and a name that has gone like one that has come. The one exception is `ls … | tail -n 1`, since [tidying old restart files](bugs/tidied-old-restart-fails-next-leg.md) is everyday work, and the name that is picked is judged by its use.
+
+That deleted the rules on alike names, on gatherings, on counts and on a job's own matches.
+
+| Rejected | Why |
+|---|---|
+| A warning for any listed folder that has changed | It is no fix: a tool that reads `sacct` never sees it. |
+| Counting every name for every listing | `cp *.nml` in a shared directory would fail each member that starts after another has ended. |
+| Letting a pattern whose folder is unknown apply everywhere | `cd $work; cp *.nc ..` would do the same. It applies only where the job used a match or looked for one in vain, as an expansion there would have made it do. |
+
+**What it costs.** Sound jobs fail that used to pass: a member that picks its own files from a shared folder with `restart.$ID.*` or `os.listdir`, if another's have arrived by then. Of the 58 scripts in the table of `tests/client/test_listings.py`, 18 now count more names, and none fewer.
+
+**What is left.** Two listings of one folder by one kind of program are one record. So a pattern that the scripts show can still hide another that they do not, such as one in a script that the job has written.
+
+**Cylc and Snakemake.** Their jobs were exempt, since these tools submit a job only once its declared inputs exist. That says nothing of a file that a task reads without declaring it, or that the user edits while it waits. They now get the same check, without the folders in which the tools keep their own records.

@@ -1,6 +1,6 @@
 # A fetch of a chain's first leg moves the last leg's delivered file aside, and the last leg can then not be fetched
 
-**Open.** `tests/known_issues/cases/fetch-of-first-leg-blocks-delivered-last/` shows it.
+**Fixed:** [the submitted directory only moves forwards](../directory-moves-forwards.md). `tests/end_to_end/test_forwards.py` covers that rule.
 
 Kind: sound fetch fails
 Rank: 2

@@ -1,6 +1,6 @@
 # A job moves a shared table away, and if you then fetch the members that wrote it, its follower silently gets the old table back
 
-**Open.** `tests/known_issues/cases/fetched-table-outlives-its-removal/` shows it.
+**Fixed:** [the submitted directory only moves forwards](../directory-moves-forwards.md). `tests/end_to_end/test_forwards.py` covers that rule.
 
 Kind: wrong answer
 Rank: 2

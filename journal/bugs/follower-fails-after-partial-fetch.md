@@ -1,6 +1,6 @@
 # After a fetch of one file of an earlier leg, a new follower fails for "your edit" of that file
 
-**Open.** `tests/known_issues/cases/follower-fails-after-partial-fetch/` shows it.
+**Fixed:** [the submitted directory only moves forwards](../directory-moves-forwards.md). `tests/end_to_end/test_forwards.py` covers that rule.
 
 Kind: sound job fails
 Rank: 3

@@ -1,6 +1,6 @@
 # A running job has removed a file that earlier jobs appended to, you write it anew, and a follower silently lacks it
 
-**Open.** `tests/known_issues/test_stale_inputs.py` shows it.
+**Fixed.** A fetch now [dates merged lines by their job](../directory-moves-forwards.md), so the removal can keep its own time. The last test of `tests/store/test_removal_times.py` covers it.
 
 Kind: wrong answer
 Rank: 3

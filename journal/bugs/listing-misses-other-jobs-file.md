@@ -1,6 +1,6 @@
 # A job lists a folder in a way that its scripts do not explain, misses a file that an unordered job has made there, and completes
 
-**Open.** `tests/known_issues/cases/listing-misses-other-jobs-file/` shows it.
+**Fixed** by [failing a listing that nothing explains](../what-a-listing-was-for.md#every-name-counts-unless-the-listing-is-explained). `test_a_name_changes_before_its_use` in `tests/end_to_end/test_stale_names.py` covers it.
 
 Kind: wrong answer
 Rank: 3

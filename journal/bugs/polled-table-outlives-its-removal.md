@@ -1,6 +1,6 @@
 # A job moves a shared table away, and if you poll while it runs, its follower silently gets the old table back
 
-**Fixed.** `tests/store/test_removal_times.py::test_lines_that_a_poll_has_added_since_the_removal_do_not_pass_for_your_write` fails without the fix.
+**Fixed.** The fix below has since given way to [dating merged lines by their job](../directory-moves-forwards.md), which `tests/end_to_end/test_forwards.py` covers.
 
 Kind: wrong answer
 Rank: 2

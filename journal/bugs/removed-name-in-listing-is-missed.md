@@ -1,6 +1,6 @@
 # A job lists a file that has been removed, uses the name without opening it, and completes
 
-**Open.** `tests/known_issues/cases/removed-name-in-listing-is-missed/` shows it.
+**Fixed** by [failing a listing that nothing explains](../what-a-listing-was-for.md#every-name-counts-unless-the-listing-is-explained). `test_a_name_changes_before_its_use` in `tests/end_to_end/test_stale_names.py` covers it.
 
 Kind: wrong answer
 Rank: 3

@@ -1,6 +1,6 @@
 # A job's pattern has a variable from outside its scripts, and it completes without a matching file that you have added
 
-**Open.** `tests/known_issues/cases/unexplained-listing-misses-your-file/` shows it.
+**Fixed** by [failing a listing that nothing explains](../what-a-listing-was-for.md#every-name-counts-unless-the-listing-is-explained). `test_a_name_changes_before_its_use` in `tests/end_to_end/test_stale_names.py` covers it.
 
 Kind: wrong answer
 Rank: 2

@@ -9,3 +9,8 @@
 | `end_to_end/test_directives.py` | The step that does not fit has 2,000 ranks, not 2. | Two now fit a whole node. |
 | `end_to_end/test_chains.py` | A leg of `test_a_call_submits_once_however_often_it_is_repeated` says `-N 2 -n 2`. | `-N 2` alone no longer means two slots, and the test names its nodes. |
 | `store/test_delivery.py` | The window in which a crash repeats a file is calls 21 to 25, not 18 to 22, of 35 and not 32. | Three calls that keep a replaced version come before it. It is as wide as it was. |
+| `client/test_listings.py` | 18 rows count more names, and the table for other jobs' names has gone. | Every name counts unless the listing is explained, whoever made it. |
+| `end_to_end/test_stale_names.py` | The sound jobs no longer count the whole directory, filter a listing in a loop or in Python, or find their own files by `$1`. | Those now fail when the folder changes. The first test gains four uses that must fail. |
+| `end_to_end/test_job_graphs.py` | A job without races no longer lists the shared folder, and a race may show as a listing or a removed name. | That listing is a race. Each failure is still checked against the graph. |
+| `client/test_workflow_queue.py` | A tool's job with a stale file reads `FAILED`. | It is no longer exempt. |
+| `store/test_removal_times.py` | The model of a poll that dates a file by the poll has gone. | A poll no longer does. `end_to_end/test_forwards.py` checks the same with the real fetch. |

@@ -215,10 +215,10 @@ def test_afterok_goes_by_the_state_that_tools_are_told(world):
 
 
 def test_a_job_that_has_missed_a_late_file_says_so(world):
-    for job in (world.add("completed"), world.add("completed"), world.add("completed", has_all_inputs=True)):
+    for job in (world.add("completed"), world.add("completed"), world.add("completed", is_of_tool=True)):
         job.input_path = str(world.top)
     world.findings = {"1": "looked for obs", "3": "looked for obs"}
-    assert world.states == "FAILED COMPLETED COMPLETED"
+    assert world.states == "FAILED COMPLETED FAILED"
     assert world.queue.ledger.get("1").reason == "it looked for obs"
 
 
@@ -296,7 +296,7 @@ def test_sacct_does_not_pass_over_a_step_that_it_is_asked_about(tmp_path):
 
 def test_snakemake_finds_each_member_by_its_raw_id(world):
     for member, state in enumerate(("completed", "failed"), 1):
-        entry = world.queue.ledger.get(world.add(state, has_all_inputs=True).id)
+        entry = world.queue.ledger.get(world.add(state, is_of_tool=True).id)
         entry.row |= {"JobId": f"1_{member}", "ArrayJobId": "1", "ArrayTaskId": str(member)}
         world.queue.ledger.save(entry)
     assert world("sacct -XnP -j 1 -o JobIdRaw,State") == "1_1|COMPLETED 1_2|FAILED"

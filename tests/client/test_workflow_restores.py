@@ -79,7 +79,7 @@ def test_a_job_whose_cancellation_was_lost_can_be_cancelled_again(world):
 def test_a_job_that_was_never_polled_is_not_taken_for_a_stranger(world, monkeypatch):
     spec = JobSpec(programs=[Program(ranks=1, argv=["a"], executable="a")], inputs="", queue=QueueJob(queue="slurm"))
     member = SimpleNamespace(spec=spec, needs=None, directory=world.top)
-    call = SimpleNamespace(members=[member], needs=SimpleNamespace(left_out=[], status_file="", has_all_inputs=False))
+    call = SimpleNamespace(members=[member], needs=SimpleNamespace(left_out=[], status_file="", is_of_tool=False))
     monkeypatch.setattr(queue, "read_call", lambda *_: contextlib.nullcontext(call))
     backup, world.home.deployment = world.jobs(), None
     world.home.authority = world.home.path / "authority"

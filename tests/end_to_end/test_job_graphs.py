@@ -15,7 +15,8 @@ from tests.support.job_graphs import SHOW, Plain, draw_graph, expected, script_o
 from tests.support.lab import wait_until
 from towline.client import Client
 
-STALE_READ = re.compile(r"read \S+/(d/\w+)\S* as it was")  # the name stands for its `.old`, `.src` and contents too
+# The name stands for its `.old`, `.src` and contents too.
+STALE_READ = re.compile(r"(?:read|found|listed \S+ and did not find) \S+/(d/\w+)\S*(?: as it was|, though job)")
 JOB = re.compile(r"\bjob (\d+)")
 
 
@@ -24,7 +25,7 @@ def set_up(directory, graph, *, races=True):
     Plain.at_start().write_to(directory)
     for number, job in enumerate(graph):
         names = " ".join(f"{path} {path}.old {path}.src {path}/x" for path in unraced(graph, number))
-        show = SHOW if races else f"find d; grep -rs . {names}\n"
+        show = SHOW if races else f"grep -s . {names}\n"
         text = f"#!/bin/sh\n#SBATCH -n 1 -o seen{number}\numask 22\n{show}{script_of(job.changes)}"
         (directory / f"job{number}").write_text(text)
 

@@ -30,6 +30,10 @@ FILES = (
         ("find in -type f | sort | xargs cat", "echo 2 >in/b", "/in/b", True),
         ("find deep -type f -exec cat {} +", "echo 2 >deep/2001/b", "/deep/2001/b", True),
         ("find deep -type f -exec cat {} +", "mkdir deep/2002; echo 2 >deep/2002/a", "/deep/2002", True),
+        ("cat in/${USER:+}*", "echo 2 >in/b", "/in/b", False),
+        ("find in -type f | sort >list; xargs cat <list", "echo 2 >in/b", "/in/b", True),
+        ("ls in/* >list", "rm in/z", "/in/z", True),
+        ("perl -e 'print <in/*>'", "echo 2 >in/b", "/in/b", True),
         ("sh gather", "echo 2 >in/b", "/in/b", False),
         ("test -e GO_ON", "rm GO_ON", "/GO_ON", False),
         ("test -r GO_ON", "rm GO_ON", "/GO_ON", True),
@@ -50,7 +54,7 @@ def test_a_name_changes_before_its_use(jobs, use, change, named, by_job):
 
 def test_names_that_a_job_was_not_after_fail_nothing(jobs):
     jobs.sh(f"{FILES}; touch old.log m1/helper.py m1/table.1 core; echo import helper >m1/run.py")
-    uses = "ls -lR . in; ls -l in/* old.log; ls | wc; du -s m2; rm -f *.tmp core; cat case.1* forcing; test -e GO_ON"
+    uses = "ls -lR . in; ls -l in/* old.log; du -s m2; rm -f *.tmp core; cat case.1* forcing; test -e GO_ON"
     reader = jobs.submit(f"{GATE}; {uses}; {sys.executable} -S m1/run.py")
     assert jobs.outcome(jobs.submit("echo 3 | tee in/c case.3 m2/result"))[0] == "COMPLETED"
     jobs.sh("touch notes.txt obs~ next.sh new.log in/b m1/other.py m1/table.2 m2/plot.png; rm old.log core")
@@ -59,18 +63,14 @@ def test_names_that_a_job_was_not_after_fail_nothing(jobs):
 
 
 @pytest.mark.parametrize("by_job", [False, True])
-def test_a_removed_name_that_was_only_met_in_a_listing_fails_nothing(jobs, by_job):
-    jobs.sh(f"{FILES}; touch m1/a_1 m1/b_1; echo 1 | tee restart_1.nc restart_2.nc; ln -s ../era.0 m2/1; touch m2/2")
-    (jobs.towline.cwd / "pick.py").write_text(
-        "import os\n[open('m1/' + n) for n in os.listdir('m1') if os.path.isfile('m1/' + n) and n.startswith('a_')]"
-    )
+def test_a_removed_name_that_a_job_passes_on_its_way_to_the_newest_fails_nothing(jobs, by_job):
+    jobs.sh(f"{FILES}; echo 1 | tee restart_1.nc restart_2.nc; ln -s ../era.0 m2/1; touch m2/2")
     jobs.sh("mkdir run_1 run_2; touch run_1/state run_2/state")
-    newest = "[ $(ls restart_*.nc | wc -l) = 0 ] || cat $(ls restart_*.nc | tail -n 1)"
+    newest = "cat $(ls restart_*.nc | tail -n 1)"
     newest += "; cat $(ls m2/* | tail -n 1) $(ls run_*/state | tail -n 1)"
-    own = "for f in in/*; do [ -f $f ] && [ ${f#in/} = a ] && cat $f; done"
-    reader = jobs.submit(f"cat restart_$((0 + 1)).nc; touch used; {GATE}; {newest}; {own}; {sys.executable} -S pick.py")
+    reader = jobs.submit(f"cat restart_$((0 + 1)).nc; touch used; {GATE}; {newest}")
     jobs.await_file(reader, "used")
-    change = "rm -r restart_1.nc in/z m2/1 run_1; gzip m1/b_1"
+    change = "rm -r restart_1.nc m2/1 run_1"
     jobs.await_end(jobs.submit(change)) if by_job else jobs.sh(change)
     assert jobs.outcome(jobs.let_end(reader)) == ("COMPLETED", "")
 
@@ -142,11 +142,14 @@ def test_python_quotes_a_source_that_has_been_edited_since_it_began(jobs):
 
 
 def test_members_that_list_for_their_own_files_pass(jobs):
-    (jobs.towline.cwd / "own.py").write_text('import glob, sys\nglob.glob(f"m1/{sys.argv[1]}_*.nc")')
-    (jobs.towline.cwd / "member").write_text(
-        f'echo $1 >m1/$1_a.nc; {sys.executable} -S own.py $1; find m1 -name "$1_*.nc"; find . -name "core.*" -delete\n'
-        "work=$(mktemp -d); cp *.py $work; cd $work; echo $1 >result_$1.nc; cp *.nc $SLURM_SUBMIT_DIR\n"
-        "cd $SLURM_SUBMIT_DIR; exec >run_$1.log; ls -lh m1\n"
+    script = (
+        f"#!/bin/sh\n{GATE}\n"
+        'echo a >m1/${SLURM_ARRAY_TASK_ID}_a.nc; find m1 -name "${SLURM_ARRAY_TASK_ID}_*.nc"\n'
+        'find . -name "core.*" -delete; work=$(mktemp -d); cp *.nml $work; cd $work\n'
+        "echo a >result_$SLURM_ARRAY_TASK_ID.nc; cp *.nc $SLURM_SUBMIT_DIR\n"
+        "cd $SLURM_SUBMIT_DIR; exec >run_$SLURM_ARRAY_TASK_ID.log; ls -lh m1\n"
     )
-    first, second = jobs.submit("sh member 1"), jobs.submit(f"{GATE}; sh member 2")
-    assert jobs.outcome(first) == jobs.outcome(jobs.let_end(second)) == ("COMPLETED", "")
+    (jobs.towline.cwd / "member").write_text(script), (jobs.towline.cwd / "case.nml").touch()
+    for member in [jobs.sh(f"sbatch --parsable --array={member} member") for member in (1, 2)]:
+        jobs.await_end(jobs.let_end(member))
+    assert jobs.sh("sacct -nX -o State").split()[-2:] == ["COMPLETED"] * 2

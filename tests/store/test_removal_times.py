@@ -62,9 +62,9 @@ def follower_of_a_removal_of_appended_lines(meanwhile):
     return queue.submit(after=[job]).read("d/a")
 
 
-def test_lines_that_a_poll_has_added_since_the_removal_do_not_pass_for_your_write():
-    def poll(queue, first):
+def test_a_follower_gets_a_table_that_you_began_anew_while_its_remover_ran():
+    def write(queue, first):
         queue.bring_back(first, ("append", "d/a", "row"))
-        queue.directory["d/a"].mtime_ns = next(clock)
+        queue.directory.rewrite("d/a", "mine")
 
-    assert follower_of_a_removal_of_appended_lines(poll) is None
+    assert follower_of_a_removal_of_appended_lines(write) == ["mine"]

@@ -174,8 +174,6 @@ class Tracked:
 
     def _removal_ns(self, run: Run, path: bytes, removed: Mapping[bytes, int]) -> int:
         """`removed` is as in `Sights`. If that tells nothing of the path or of a folder that is gone, the job's end."""
-        if (history := self.history.get(path)) and any(each.is_append for each in history.writes):
-            return run.ended_ns  # a poll dates the file when it adds those lines, and that is no write of the user's
         known = [each for each in (path, *parents_of(path)) if each in removed] if removed else []
         if all(each in self.files.entries for each in known):
             return run.ended_ns

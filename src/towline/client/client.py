@@ -16,6 +16,7 @@ from towline.client.fetching.destination import Fetch
 from towline.client.fetching.following import Chain
 from towline.client.fetching.merging import OnConflict
 from towline.client.following import Following
+from towline.client.forwards import refuse_old_legs
 from towline.client.job import Job
 from towline.client.names import all_jobs, find_ids, find_jobs, listed, read_words
 from towline.client.output import Line, Restart
@@ -214,6 +215,8 @@ class Client:
         patterns = Patterns(listed(include), listed(exclude))
         jobs = self._run(find_jobs(self._session, listed(directories)))
         places = [(jobs[str(name)], Path(directory)) for name, directory in directories.items()]
+        if not chain:  # `run` brings each leg back in turn
+            self._run(refuse_old_legs(self._session, places))
         return self._run(download.fetch(self._session, places, patterns, progress, on_conflict, chain))
 
     def follow_files(
@@ -233,6 +236,7 @@ class Client:
         jobs = self._run(find_jobs(self._session, listed(directories)))
         places = {jobs[str(name)].id: Path(directory) for name, directory in directories.items()}
         patterns = Patterns(listed(include), listed(exclude))
+        self._run(refuse_old_legs(self._session, [(job, places[job.id]) for job in jobs.values()]))
         return self._iterate(Following(places, on_note, patterns, _on_conflict(append, replace)).steps(self._session))
 
     def show_checkpoints(self, following: Following) -> None:

@@ -1,7 +1,7 @@
-"""Finds the patterns and listings in a job's scripts that are sure to take a folder's names.
+"""Finds the patterns in a job's scripts that may explain why it has listed a folder.
 
-A job fails for what is found here, so whatever cannot be resolved is left out: quoted text, other languages' stars,
-and any name, folder or command with a variable of unknown value.
+What is not known widens a pattern: a variable stands for anything. A listing that nothing here explains is taken to be
+after every name, so whatever this misses can only fail a job.
 """
 
 import functools
@@ -11,12 +11,13 @@ from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
 from itertools import chain, islice, repeat, takewhile
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from towline.shell.shell_branches import branches_of
 from towline.shell.shell_text import LONGEST_LINE, SHELL, code_lines
 from towline.store.tree import Lister
 
+Use = Literal["takes all", "picks one", "idles"]
 WORD = r"[^\s;&|()<>`]+"
 _START = r"(?:^|[;{]|&&|\|\||\b(?:then|else|do)\b)[ \t]*"
 _ASSIGNMENT = re.compile(rf"(?<![\w/$.-])(\w+)(\+?)=({WORD})?(`?)")
@@ -33,70 +34,43 @@ _BEFORE_A_COMMAND = re.compile(r"if|then|elif|else|while|until|do|time|command|b
 _IDLE_COMMANDS = {"rm", "rmdir", "du", "chmod", "chgrp", "chown", "echo", "case", "let", "expr", "@"}
 _TAKE_ONLY_NAMES = {"for", "foreach", "select", ":", "set", "printf", "basename", "dirname", "ln"}  # ":" is an array
 _LISTERS_PATH = re.compile(r"(?<![\w/.])(?:command +|(?:/usr)?/bin/)(?=(?:ls|find)\b)")
-# What these find only shows in the job's output, is tidied away, or is narrowed to the job's own.
+# What these find only shows in the job's output, or is tidied away.
 _IDLE_LISTING = re.compile(
-    rf"({_START})(?:ls\b(?:2>&1|2>|[^;&|>\n])*|ls +-\w*l[^;&|>\n]*\| *(?:head|tail)\b[^;&|>\n]*"
-    r"|(?:ls|find)\b[^;&|\n]*(?:-exec|\| *xargs)\b[^;&|\n]*\b(?:rm|chmod|chgrp|chown)\b[^;&|\n]*"
-    r"|ls\b[^;&|>\n]*\| *grep\b[^;&|>\n$]*\$[^;&|>\n]*)(?=;|&&|\|\||$)",
+    rf"({_START})(?=(?:ls\b(?:2>&1|2>|[^;&|>\n])*|ls +-\w*l[^;&|>\n]*\| *(?:head|tail)\b[^;&|>\n]*"
+    r"|find\b[^;&|>\n]* -delete"
+    r"|(?:ls|find)\b[^;&|\n]*(?:-exec|\| *xargs)(?: +-\w+)* +(?:rm|chmod|chgrp|chown)\b[^;&|\n]*"
+    r")(?:;|&&|\|\||$))",
     re.MULTILINE,
 )
+_PICKING = re.compile(r"\b(?=ls\b[^;&|>\n]*(?:\| *sort\b[^;&|>\n]*)?\| *(?:head|tail) +-(?:n *)?1\b)")
+_MARKS: dict[str, Use] = {"\4": "idles", "\5": "picks one"}  # these are put before such commands
 _SEARCH = re.compile(r"(\S+)(?: -maxdepth \d+)?(?: -type f)? -name (\S+)(?: -type f| -print0?| \d?> ?\S*| -exec .*)*")
+_VARIABLE = re.compile(r"\$\w+|\$?\{[^{}]*\}")
+_WILDCARD = re.compile(r"[*?]|\[.+\]")
+# A pattern in a variable's value, or in a text that another shell runs.
+_HIDDEN_PATTERN = re.compile(rf"\w=[^\s(]*[*\x01]|(?:\beval|\b{SHELL} +-\w*c) [^\n;]*\x01")
+_PYTHON_RUNS_A_PATTERN = re.compile(r"(?:system|popen)\(.*\*|\*.*shell *= *True")
+_PYTHON_LISTS = re.compile(r"\b(?:listdir|scandir|iterdir|walk|rglob)\(")
 _BACK = re.compile(r"[-./]*|\$\{?(?:SLURM_SUBMIT_DIR|PBS_O_WORKDIR|(?:OLD)?PWD)\}?/?")
 _MOVE = re.compile(rf"\b(?:cd|pushd) +(?!(?:\$\{{?(?:SLURM_SUBMIT_DIR|PBS_O_WORKDIR)\}}?|\.)/?(?!{WORD}))")
 _FUNCTION = re.compile(r"^[ \t]*(?:function +\w|[\w:.-]+ *\(\))", re.MULTILINE)
-_COUNT = re.compile(
-    rf"(?P<before>(?:^|(?<=[;&|]))[^;&|\n]*?)\b(?:ls(?: +-\w+)*|find) +(?!-)(?P<word>{WORD})"
-    r"(?: +-type +f)?(?: *2> */dev/null)? *\| *wc\b",
-    re.MULTILINE,
-)
 _CLASSES = {"digit": "0-9", "lower": "a-z", "upper": "A-Z", "alpha": "a-zA-Z", "alnum": "a-zA-Z0-9"}
-_KEEPS_RESULT = re.compile(r"(?!.*\b(?:echo|printf)\b).*(?:\$\(|`) *")
 _PYTHONS_GLOB = re.compile(
     r"""(?:(?<![\w.])(?:glob\.)?i?glob|open_mfdataset|Path\((["'])(?P<folder>[^"']+)\1\)\.glob)"""
     r"""\( *[fr]?(["'])(?P<word>[^"']+)\3 *(?:\)|,(?!.*root_dir))"""
-)
-# These hand on every name in a folder, with nothing in between that could pick some.
-_ALL_NAMES = (
-    rf"\b(?:(?P<find>find)(?: +-L)?|ls(?: +-[1trv]+)*) +(?!-)(?P<word>{WORD})"
-    r"(?: +-type +f| +-print0?| *2> */dev/null| *\| *sort(?: +-\w+)*)*"
-)
-_NOT_IDLE = r"(?![^;&|\n]*\b(?:rm|rmdir|chmod|chgrp|touch|ls|du|echo|printf)\b)"
-_NO_CHOICE = r"(?:(?!\b(?:if|case|continue|break|grep|done)\b|&&|\|\|)[\s\S]){0,2000}\bdone\b"
-_GATHERINGS = [
-    re.compile(each, re.MULTILINE)
-    for each in (
-        rf"{_ALL_NAMES} *(?:\| *xargs\b|-exec\b){_NOT_IDLE}",
-        rf"{_ALL_NAMES} *\| *while\b{_NO_CHOICE}",
-        rf"\bfor +\w+ +in +(?:\$\(|`){_ALL_NAMES} *[)`]{_NO_CHOICE}",
-        rf"{_START}{_NOT_IDLE}(?!(?:for|if|elif|while|until|test)\b)[\w./$-]+ [^;&|=\n]*(?:\$\(|`){_ALL_NAMES} *[)`]",
-        rf"{_ALL_NAMES} *(?P<kept>>) *[\w$]",
-    )
-]
-_PYTHONS_GATHERING = re.compile(
-    r"""^([ \t]*)for \w+ in (?:sorted\()?(?:os\.(?:listdir|scandir)|(?:pathlib\.)?Path)\(f?["'](?P<word>[^"']+)["']\)"""
-    r"(?:\.iterdir\(\))?\)?:(?!.*\bif\b).*(?:\n\1[ \t](?!.*\b(?:if|continue|break)\b).*)*$(?!\n\1[ \t])",
-    re.MULTILINE,
 )
 
 
 class Glob(NamedTuple):
     folders: tuple[str, ...]  # the last ones of its path, as far as they are known. With none, the job's directory
-    name: str
-    wildcard: str  # the name as `fnmatch` must be given it
+    wildcard: str  # its last name, as `fnmatch` must be given it
     lister: Lister
     may_be_elsewhere: bool = False  # its path begins with something unknown, or a `cd` may have changed its start
+    is_anywhere: bool = False  # nothing is known of its folder
     is_for_folders: bool = False  # its path goes on
+    is_recursive: bool = False
     may_not_run: bool = False  # it stands only in functions and branches, and its command would look at the files
-    is_counted: bool = False  # the script computes with the number of its names
-    is_in_count: bool = False  # it takes that number, if only to print it
-
-
-class Gathering(NamedTuple):
-    """A command that takes every name in a folder, as `find obs -type f | xargs cat` does."""
-
-    folders: tuple[str, ...]  # as in `Glob`
-    is_recursive: bool
-    only_lists: bool  # the names go to a file
+    use: Use = "takes all"
 
 
 def with_known_values(code: str, branches: Sequence[range] = ()) -> str:
@@ -126,22 +100,21 @@ class ScriptPatterns:
         for text, code, name in zip(texts, codes, chain([""], names, repeat("?")), strict=False):
             shells.append(_without_quotes(code) if _is_shell(text, name, shells) else "")
         whole = with_known_values(whole := "\n\0\n".join(shells), branches_of(whole, with_functions=False))
-        whole = _IDLE_LISTING.sub(r"\1:", _LISTERS_PATH.sub("", whole))
-        moves, sure = bool(_MOVE.search(whole)), _names_that_surely_run(whole)
+        whole = _PICKING.sub("\5 ", _IDLE_LISTING.sub("\\1\4 ", _LISTERS_PATH.sub("", whole)))
+        moves, sure, anything = bool(_MOVE.search(whole)), _names_that_surely_run(whole), "\n".join(codes)
         self.globs = {
-            glob._replace(may_not_run=glob.may_not_run and glob.name not in sure, wildcard=_for_fnmatch(glob.name))
+            glob._replace(may_not_run=glob.may_not_run and glob.wildcard not in sure)
             for at, code in enumerate(whole.split("\0"))
             for glob in _shells_globs(code, is_unsure=moves and bool(at or _FUNCTION.search(code)))
         }
-        for found in _PYTHONS_GLOB.finditer(anything := "\n".join(codes)):
-            self.globs.update(_globs_of(os.path.join(found["folder"] or "", found["word"]), "program", "", True))
-        matches = [*(m for each in _GATHERINGS for m in each.finditer(whole)), *_PYTHONS_GATHERING.finditer(anything)]
-        self.gatherings = {
-            Gathering(glob.folders, bool(each.get("find")), "kept" in each)
-            for each in (match.groupdict() for match in matches)
-            for glob in _globs_of(each["word"].rstrip("/") + "/*", "program", "", False)
-            if glob.name == "*" and glob.folders
-        }
+        pythons = list(_PYTHONS_GLOB.finditer(anything))
+        for found in pythons:
+            self.globs.update(_globs_of(os.path.join(found["folder"] or "", found["word"]), "python", "", True))
+        self.unexplained = set[Lister]()  # these may have had other patterns too
+        if _HIDDEN_PATTERN.search(_VARIABLE.sub("", whole)) or _PYTHON_RUNS_A_PATTERN.search(anything):
+            self.unexplained.add("shell")
+        if _PYTHON_LISTS.search(anything) or len(re.findall(r"glob\(|open_mfdataset\(", anything)) > len(pythons):
+            self.unexplained.add("python")
 
 
 def _names_that_surely_run(code: str) -> set[str]:
@@ -149,12 +122,14 @@ def _names_that_surely_run(code: str) -> set[str]:
     for branch in sorted(branches_of(code, with_functions=True), key=lambda each: each.start):
         parts.append(code[at : branch.start])
         at = max(at, branch.stop)
-    return {name for word in re.findall(WORD, " ".join([*parts, code[at:]])) for name in word.split("/")}
+    return {_for_fnmatch(name) for word in re.findall(WORD, " ".join([*parts, code[at:]])) for name in word.split("/")}
 
 
 def _for_fnmatch(name: str) -> str:
-    """A shell and `find` also know `[^a]` and `[[:digit:]]`."""
-    return re.sub(r"\[:(\w+):\]", lambda found: _CLASSES.get(found[1], found[0]), name.replace("[^", "[!"))
+    """A shell and `find` also know `[^a]` and `[[:digit:]]`. A variable may stand for anything."""
+    return re.sub(
+        r"\[:(\w+):\]", lambda found: _CLASSES.get(found[1], found[0]), _VARIABLE.sub("*", name.replace("[^", "[!"))
+    )
 
 
 def _is_shell(text: str, name: str, callers: Sequence[str]) -> bool:
@@ -234,27 +209,30 @@ def _opens_each(variable: str, later: Iterable[tuple[list[str], _Shell]]) -> boo
 
 
 def _shells_globs(code: str, *, is_unsure: bool) -> Iterator[Glob]:
-    counts = (count for count in _COUNT.finditer(code) if _KEEPS_RESULT.fullmatch(count["before"]))
-    counted = {count["word"] for count in counts}
-    code = _COUNT.sub(lambda count: f"{count['before']}\4 {count['word']} | wc", code)
     commands = [(words, replace(shell)) for words, shell in _commands(code, is_unsure)]
     for at, ((command, *words), shell) in enumerate(commands):
-        opens_each = (
-            command in ("for", "foreach") and bool(words) and _opens_each(words[0], islice(commands, at + 1, None))
-        )
-        if "$" in (command := os.path.basename(command)) or command in _IDLE_COMMANDS:
-            continue
-        uses: list[tuple[str, Lister, bool]] = [(word, "shell", command == "\4" and word in counted) for word in words]
-        if (
-            command == "\4" and words and not re.search(r"[*?\[]", words[0])
-        ):  # to count a folder's names is to use `folder/*`
-            uses = [(words[0].rstrip("/") + "/*", "program", words[0] in counted)]
-        elif command == "find" and (search := _SEARCH.fullmatch(" ".join(words))):
-            uses = [(f"{search[1].rstrip('/')}/{search[2].translate(_UNMASKED)}", "program", False)]
-        for word, lister, is_counted in uses:
-            for glob in _globs_of(word, lister, shell.place, shell.is_unsure):
-                leaves_trace = lister == "shell" and (opens_each or command not in _TAKE_ONLY_NAMES)
-                yield glob._replace(is_counted=is_counted, is_in_count=command == "\4", may_not_run=leaves_trace)
+        use = _MARKS.get(command, "idles" if os.path.basename(command) in _IDLE_COMMANDS else "takes all")
+        while command in _MARKS and words:
+            command, *words = words
+        later, command = islice(commands, at + 1, None), os.path.basename(command)
+        opens_each = command in ("for", "foreach") and bool(words) and _opens_each(words[0], later)
+        leaves_trace = use != "idles" and (opens_each or command not in _TAKE_ONLY_NAMES)
+        for word in words:
+            for glob in _globs_of(word, "shell", shell.place, shell.is_unsure):
+                yield glob._replace(may_not_run=leaves_trace, use=use)
+        is_recursive = command == "find" or any(re.fullmatch(r"-\w*R\w*", word) for word in words)
+        for word in _listed_by(command, words):
+            for glob in _globs_of(word, "find" if command == "find" else "ls", shell.place, shell.is_unsure):
+                yield glob._replace(is_recursive=is_recursive, use=use)
+
+
+def _listed_by(command: str, words: list[str]) -> list[str]:
+    """To list a folder is to use `folder/*`."""
+    if command == "find" and (search := _SEARCH.fullmatch(" ".join(words))):
+        return [f"{search[1].rstrip('/')}/{search[2].translate(_UNMASKED)}"]
+    if command not in ("ls", "find"):
+        return []
+    return [f"{word.rstrip('/')}/*" for word in [each for each in words if not re.match(r"-|\d?>", each)] or ["."]]
 
 
 def _globs_of(word: str, lister: Lister, place: str, is_unsure: bool) -> Iterator[Glob]:
@@ -266,11 +244,12 @@ def _globs_of(word: str, lister: Lister, place: str, is_unsure: bool) -> Iterato
     folders: tuple[str, ...] = ()
     has_lost_track = False
     for at, name in enumerate([*before, *own]):
+        if at >= len(before) and _WILDCARD.search(_VARIABLE.sub("", name)):
+            has_own_folder = not set(own[: at - len(before)]) <= {"."}
+            may_be_elsewhere = has_lost_track or (is_unsure and not has_own_folder)
+            is_anywhere, goes_on = may_be_elsewhere and not folders, at < len(before) + len(own) - 1
+            yield Glob(folders, _for_fnmatch(name), lister, may_be_elsewhere, is_anywhere, goes_on)
         if name in ("", "..") or re.search(r"[${~]", name):
             folders, has_lost_track = (), True
         elif name != ".":
-            if (folders or not has_lost_track) and at >= len(before) and re.search(r"[*?]|\[.+\]", name):
-                has_own_folder = not set(own[: at - len(before)]) <= {"."}
-                may_be_elsewhere = has_lost_track or (is_unsure and not has_own_folder)
-                yield Glob(folders, name, name, lister, may_be_elsewhere, at < len(before) + len(own) - 1)
             folders += (name,)

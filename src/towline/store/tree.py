@@ -141,7 +141,8 @@ class Lineage(msgspec.Struct, omit_defaults=True):
     put: dict[bytes, tuple[int, int]] = {}  # where a put or a branch has laid something: the job, and the time it got
 
 
-Lister = Literal["shell", "program"]
+# "program" is any but a shell, as earlier releases recorded it.
+Lister = Literal["shell", "ls", "find", "python", "other", "program"]
 
 
 class Sights(msgspec.Struct, omit_defaults=True):

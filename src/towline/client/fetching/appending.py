@@ -112,13 +112,17 @@ class Appends:
         """`pieces` describe the lines, if the file was replaced."""
         assert step.adding
         self._progress.note(step.adding.name, is_done=True)
-        name, status = step.adding.name, os.lstat(step.names[0])
-        if name in self._only_fetched:
-            self._ledger.left[name] = status.st_size, status.st_mtime_ns
-        if (table := self._ledger.tables.get(name)) and self._job in table.jobs:
+        self.note_left(step)
+        if (table := self._ledger.tables.get(step.adding.name)) and self._job in table.jobs:
             lines = Lines(step.file.size_bytes, step.adding.lines.pieces if pieces is None else pieces)
             lines.sent = step.adding.sent if lines.end > step.adding.sent_bytes else None
             lines.branched_from, table.jobs[self._job] = step.adding.branched_from, lines
+
+    def note_left(self, step: FileStep) -> None:
+        assert step.adding
+        if step.adding.name in self._only_fetched:
+            status = os.lstat(step.names[0])
+            self._ledger.left[step.adding.name] = status.st_size, status.st_mtime_ns
 
     def note_stopped(self, steps: list[FileStep]) -> None:
         """After an error, the counts that the writes returned say what is there, if the file's size bears them out."""

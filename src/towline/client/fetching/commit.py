@@ -239,8 +239,12 @@ class Commit:
             return self._put_file(step)
         was_old = old is not None and self._is_as_planned(real, real)
         had_no_others = status.st_size == step.adding.lines.end
+        added_bytes = file.size_bytes - step.adding.lines.end
         append(step)
         appends.note_done(step)  # at once, in case a later call fails
+        if added_bytes > 0 and not had_no_others:
+            _date_as_appended(real, status, added_bytes, file.mtime_ns)
+            appends.note_left(step)
         self._changed.add((status.st_dev, status.st_ino))
         has_no_others = had_no_others and os.lstat(real).st_size == file.size_bytes
         is_whole = was_old and has_no_others
@@ -352,3 +356,10 @@ def _change_in_place(step: FileStep, old: File, real: bytes) -> None:
             for offset in range(start, end, _BLOCK_BYTES):
                 write_all(fd, memoryview(bytes(min(end - offset, _BLOCK_BYTES))), offset)
         os.ftruncate(fd, step.file.size_bytes)
+
+
+def _date_as_appended(real: bytes, before: os.stat_result, added_bytes: int, mtime_ns: int) -> None:
+    """As if the job had added its lines itself. With the fetch's time, they would pass for the user's write."""
+    with contextlib.suppress(OSError):  # another user's file, which the group may write
+        if os.lstat(real).st_size == before.st_size + added_bytes:
+            os.utime(real, ns=both_times(max(mtime_ns, before.st_mtime_ns + 1)))

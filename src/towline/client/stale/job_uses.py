@@ -2,8 +2,8 @@
 
 import asyncio
 import functools
-import itertools
 import os
+import re
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass, field
@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from towline.chains.tree_history import Run, Tracked
 from towline.client.download import open_snapshot
 from towline.client.session import Session
-from towline.client.stale.listings import Folder, Listing, counted_names, listing_of
+from towline.client.stale.listings import Folder, Listing, listing_of
 from towline.programs.name_uses import NameUses
 from towline.protocol.jobs import JobStatus
 from towline.protocol.software import KNOWN_CACHE
@@ -33,6 +33,7 @@ from towline.store.tree_content import StoredContent
 from towline.store.tree_namespace import Namespace
 
 _MOST_SCRIPTS, _MOST_SCRIPT_BYTES = 100, 1 << 16
+_MEMBER = r"\$SLURM_ARRAY_TASK_ID\b|\$\{SLURM_ARRAY_TASK_ID\}"
 _AT_ONCE_NS = 10**7  # a read this soon after the opening needs no time of its own
 
 
@@ -62,7 +63,7 @@ class JobUses:
 
     @classmethod
     async def read(cls, session: Session, job: JobStatus, exempt: Collection[str] = ()) -> "JobUses":
-        """`exempt` are the paths of the job's script, output and errors."""
+        """`exempt` are the paths of the job's script, output and errors, and the folders of its workflow tool."""
         assert job.inputs
         async with open_snapshot(session, job) as (reader, snapshot):
             output = await read_tree(reader, snapshot.files)
@@ -85,6 +86,8 @@ class JobUses:
                 if len(texts) <= _MOST_SCRIPTS:
                     texts.append(await _text_of(content, small.pop(path)))
                     files.append(os.path.basename(path))
+        if self.job.member is not None:
+            texts = [re.sub(_MEMBER, str(self.job.member), text) for text in texts]
         self.scripts = NameUses(texts, files)
 
     @property
@@ -97,7 +100,8 @@ class JobUses:
         return self.inputs.lineage.submitted_ns if self.inputs.lineage else int(1e9 * self.job.submitted_at)
 
     def counts(self, path: bytes) -> bool:
-        return path not in self.exempt and self.before.travels(path) and not KNOWN_CACHE.fullmatch(os.fsdecode(path))
+        is_exempt = not self.exempt.isdisjoint((path, *parents_of(path)))
+        return not is_exempt and self.before.travels(path) and not KNOWN_CACHE.fullmatch(os.fsdecode(path))
 
     def replaced_ns(self, path: bytes) -> int:
         """When a job that this one has had last replaced or removed the path, which undid all earlier changes. Or 0."""
@@ -174,24 +178,22 @@ class JobUses:
             found[link] = max(at_ns, found.get(link, 0))
         return found
 
-    def found(self, listings: Mapping[bytes, Listing]) -> dict[bytes, int]:
+    def found(self) -> dict[bytes, int]:
         """The inputs that it saw to be there. Not those that it changed, since `rm -f` and `mkdir -p` look first.
 
-        `ls restart_*`, or a filter with `isfile`, tests every name on the way to those that the job wants. So in a
-        listed folder, a name that the scripts do not spell out counts only by its opening, or as one of a number.
+        `ls restart_* | tail -n 1` tests every name on the way to the one that the job wants. So a name that a listing
+        has not taken, and that the scripts do not spell out, counts only by its opening.
         """
         found, entries, passed_by = dict(self._found_by_name), self.before.entries, set[bytes]()
         spelt = {name for name in self.scripts.names if not name.isdigit()}  # not the 1 of `tail -n 1`
         for folder, place in self._listed.items():
-            paths = {name: folder + b"/" + os.fsencode(name) for name in place.used_ns}
-            opened = {name: self._reached_ns(path) for name, path in paths.items()}
-            counted = counted_names(place, opened, self.scripts) if folder in listings else set()
-            for name in counted:
-                found[paths[name]] = max(listings[folder].sought_ns(name), found.get(paths[name], 0))
-            for name in paths.keys() - spelt - counted:
-                found[paths[name]] = min(found.get(paths[name], 0), opened[name])
-                if not opened[name]:
-                    passed_by.add(paths[name])
+            for name, path in ((name, folder + b"/" + os.fsencode(name)) for name in place.used_ns):
+                is_folder = isinstance(entries.get(self.before.resolve(path)), Directory)
+                if taken_ns := self.listings[folder].taken_ns(name, is_folder=is_folder):
+                    found[path] = max(taken_ns, found.get(path, 0))
+                elif name not in spelt:
+                    found[path] = min(found.get(path, 0), opened_ns := self._reached_ns(path))
+                    passed_by.update([] if opened_ns else [path])
         changed = {each for path in (*self.writes, *self.exempt) for each in (path, *parents_of(path))}
         return {
             path: at_ns
@@ -232,13 +234,10 @@ class JobUses:
             follow_links(path, link_at)
         return links
 
-    def listings(self, *, for_jobs: bool) -> dict[bytes, Listing]:
-        """By folder: what counts of the user's names, or with `for_jobs` of other jobs'."""
-        listings = {
-            path: listing_of(folder, self._sights.listed[path], self.scripts, for_jobs=for_jobs)
-            for path, folder in self._listed.items()
-        }
-        return {path: listing for path, listing in listings.items() if listing.patterns or listing.kinds}
+    @functools.cached_property
+    def listings(self) -> dict[bytes, Listing]:
+        """By folder."""
+        return {path: listing_of(each, self._sights.listed[path], self.scripts) for path, each in self._listed.items()}
 
     @functools.cached_property
     def _listed(self) -> dict[bytes, Folder]:
@@ -251,14 +250,10 @@ class JobUses:
             missed[os.path.dirname(path)].append(name_of(path))
         for folder in filter(self.counts, self._sights.listed):
             others = (link + folder[len(end) :] for end in (folder, *parents_of(folder)) for link in links.get(end, ()))
-            given, left = ([folder + b"/" + name for name in at.names_in(folder)] for at in (self.before, self.after))
+            given = [folder + b"/" + name for name in self.before.names_in(folder)]
             used_ns = {name_of(path): self._found_by_name.get(path) or self.reads.get(path, 0) for path in given}
-            written = {name_of(path) for path in left if path in self.writes or path not in self.before.entries}
             paths = list(map(os.fsdecode, (folder, *others)))
-            listed = {name_of(path) for path in given if path in self._sights.listed}
-            depth = len(list(itertools.takewhile(self._sights.listed.__contains__, parents_of(folder))))
-            is_top = folder == self.before.directory
-            folders[folder] = Folder(paths, is_top, used_ns, written, missed[folder], listed, depth)
+            folders[folder] = Folder(paths, folder == self.before.directory, used_ns, missed[folder])
         return folders
 
     @functools.cached_property

@@ -18,7 +18,7 @@ from towline.client.fetching.contents import Contents
 from towline.client.fetching.record import FetchedPaths, Written, is_as, load_record, written_by_runs
 from towline.client.session import Session
 from towline.client.stale.job_uses import JobUses
-from towline.client.stale.listings import Listing, shape_of
+from towline.client.stale.listings import shape_of
 from towline.client.stale.rivals import Rivals
 from towline.host.change_times import birth_ns
 from towline.host.tasks import for_each
@@ -169,27 +169,21 @@ def _made_before(uses: JobUses, since_ns: int, looks: Mapping[bytes, int]) -> li
     ]
 
 
-def _missed_in_listings(
-    uses: JobUses, listings: Mapping[bytes, Listing], since_ns: int, repeated_ns: int
-) -> list[Path]:
+def _missed_in_listings(uses: JobUses, since_ns: int, repeated_ns: int) -> list[Path]:
     """A loop may write a new input and submit, again and again. What it made before `repeated_ns` is for later jobs."""
     users, looks = _UsersFiles(uses.job.input_path), {}
-    for folder, listing in listings.items():
+    for folder, listing in uses.listings.items():
         had = set(map(os.fsdecode, uses.before.names_in(folder)))
-        shapes, is_top, picks_one = set(map(shape_of, had)), folder == uses.before.directory, _picks_one(uses, folder)
+        shapes, is_top = set(map(shape_of, had)), folder == uses.before.directory
         with contextlib.suppress(OSError):
             for name in filter(listing.sought_ns, set(os.listdir(os.fsdecode(folder))) - had):
                 path = folder + b"/" + os.fsencode(name)
                 sought_ns = listing.sought_ns(name, may_be_folder=os.path.isdir(path))
                 if sought_ns and uses.counts(path) and (status := _status_of(path)):
-                    may_be_next = is_top or shape_of(name) in shapes or (picks_one and not listing.matched_ns(name))
+                    may_be_next = is_top or shape_of(name) in shapes
                     if not (may_be_next and status.st_ctime_ns <= repeated_ns) and not users.is_a_jobs(path):
                         looks[path] = sought_ns
     return _made_before(uses, since_ns, looks)
-
-
-def _picks_one(uses: JobUses, folder: bytes) -> bool:
-    return any(folder + b"/" + name in uses.reads for name in uses.before.names_in(folder))
 
 
 def _awaits_removal(path: bytes, status: os.stat_result, history: History | None) -> bool:
@@ -294,8 +288,7 @@ async def _users_change(session: Session, uses: JobUses, since_ns: int, repeated
     late = functools.partial(_changed_since, uses.job.input_path, since_ns)
     for missed in await _not_put(session, uses, await asyncio.to_thread(_missed_by, uses, since_ns, late)):
         return f"looked for {shown(bytes(missed))} {_MADE_LATE}"
-    listings = await asyncio.to_thread(uses.listings, for_jobs=False)
-    unlisted = await asyncio.to_thread(_missed_in_listings, uses, listings, since_ns, repeated_ns)
+    unlisted = await asyncio.to_thread(_missed_in_listings, uses, since_ns, repeated_ns)
     for missed in await _not_put(session, uses, unlisted):
         return f"listed {shown(bytes(missed.parent))}, and so looked for {shown(bytes(missed))} {_MADE_LATE}"
     assert uses.job.inputs
@@ -312,7 +305,7 @@ async def _users_change(session: Session, uses: JobUses, since_ns: int, repeated
                 break
         else:
             return f"read {shown(path)} {_CHANGED_LATE}"
-    for path in await asyncio.to_thread(_touched_before, uses, since_ns, uses.found(listings)):
+    for path in await asyncio.to_thread(_touched_before, uses, since_ns, uses.found()):
         if not _is_still_there(uses, path):
             end, status = uses.before.entries.get(uses.before.resolve(path)), _status_of(real := os.path.realpath(path))
             if not (status and isinstance(end, File) and await contents.holds(real, status, end)):

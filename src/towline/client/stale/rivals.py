@@ -140,10 +140,9 @@ class Rivals:
         if job.state == "completed":
             for path, at_ns in uses.held_since.items():
                 used.append((id, _HELD + path, uses.reads[path], at_ns, encode(uses.before.entries[path])))
-            listings = uses.listings(for_jobs=True)
-            for path, at_ns in uses.found(listings).items():
+            for path, at_ns in uses.found().items():
                 used.append((id, _FOUND + path, at_ns, uses.replaced_ns(path), encode(uses.before.entries[path])))
-            for path, listing in listings.items():
+            for path, listing in (each for each in uses.listings.items() if each[1].patterns):
                 names = {*uses.before.names_in(path), *uses.after.names_in(path)}
                 used.append((id, _LISTED + path, max(listing.patterns.values()), 0, encode((listing, names))))
         sites, had = list({*job.inputs.sites, *job.snapshot.sites}), set(uses.inputs.had)
@@ -251,7 +250,7 @@ class Rivals:
         for _, _, writer_id, at_ns, what in rows:
             made = msgspec.msgpack.decode(what, type=_Change)
             folder, name = os.path.split(path := made.path)
-            listed_ns = listing.matched_ns(os.fsdecode(name), may_be_folder=not isinstance(made.new, File))
+            listed_ns = listing.sought_ns(os.fsdecode(name), may_be_folder=not isinstance(made.new, File))
             if name not in names and at_ns <= listed_ns and self._rival(job, writer_id):
                 removals = self._database.execute(_WRITES_BETWEEN, (_FOUND + path, at_ns, listed_ns)).fetchall()
                 if not removals:

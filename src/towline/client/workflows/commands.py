@@ -147,7 +147,7 @@ def row_now(entry: Entry) -> Row:
         row["TimeLeft"] = str(max(0, int(row["TimeLimit"]) - ran_s))
     return row | {
         # Snakemake looks for `7_2` there, and would take the first member's state for that of any that it misses.
-        "JobIdRaw": entry.id if row["ArrayTaskId"].isdecimal() and not entry.has_all_inputs else row["JobId"],
+        "JobIdRaw": entry.id if row["ArrayTaskId"].isdecimal() and not entry.is_of_tool else row["JobId"],
         "JobState": entry.state,
         "StateCompact": tables.COMPACT_STATES[entry.state],
         "Reason": reason,

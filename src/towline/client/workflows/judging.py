@@ -10,6 +10,7 @@ from towline.client.client import Client
 from towline.client.stale.listings import shape_of
 from towline.client.stale.rivals import Rivals
 from towline.client.workflows.ledger import Entry, Ledger
+from towline.client.workflows.tools import own_folders
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.jobs import ENDED, JobStatus
 from towline.protocol.steps import numbers_in
@@ -30,8 +31,6 @@ class Judge:
 
     def finding(self, entry: Entry, job: JobStatus) -> str:
         """Why the job does not pass, if so. Call it before its files come back, which hides what the user has done."""
-        if entry.has_all_inputs:
-            return ""
         with Rivals.open(self._ledger.rivals) as rivals:
             try:
                 self._record(rivals, entry, job)
@@ -45,7 +44,7 @@ class Judge:
 
     def _record_others(self, rivals: Rivals) -> None:
         """Also those that nobody has asked about, so that a stale reader fails itself wherever it can."""
-        unended = [entry for entry in self._ledger.entries() if not entry.has_all_inputs]
+        unended = list(self._ledger.entries())
         ended = {id: self._ledger.get(id) for id in set(rivals.not_back()).difference(each.id for each in unended)}
         times_at = {id: entry.ended_at or math.inf if entry else 0.0 for id, entry in ended.items()}
         rivals.note_back(times_at, min((entry.copied_at for entry in unended), default=0.0))
@@ -68,6 +67,7 @@ class Judge:
     def _record(self, rivals: Rivals, entry: Entry, job: JobStatus) -> None:
         if not rivals.has(job.id, job.submitted_at, job.ended_at):
             exempt = [entry.row[name] for name in ("Command", "StdOut", "StdErr")]
+            exempt += own_folders(is_cylc=bool(entry.status_file)) if entry.is_of_tool else ()
             rivals.repeated_at[job.id] = self._last_submissions.get(_loop_of(entry), 0.0)
             self._client.record_uses(rivals, job, entry.copied_at, exempt)
         if not entry.copied_at:  # an earlier release has submitted it, or its chain

@@ -33,7 +33,7 @@ class Entry(Record, kw_only=True):
     must_complete: list[JobId] = []  # those of them that it follows with `afterok`
     builds_on: list[JobId] = []  # others whose changes it has had if it has run, so that they must come back first
     fetched: list[tuple[int, int]] = []  # as in `spans_of`: unended entries whose files its directory had by `fetch`
-    has_all_inputs: bool = False  # its tool submits a job only once they are there
+    is_of_tool: bool = msgspec.field(default=False, name="has_all_inputs")  # Cylc or Snakemake has submitted it
     status_file: str = ""  # Cylc's, within `directory`
     state: str = "PENDING"  # as Slurm names it
     reason: str = ""

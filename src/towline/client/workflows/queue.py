@@ -68,7 +68,7 @@ class Queue:
             entry.must_complete = [each for each, ending in spec.queue.follows.items() if ending == "ok"]
             entry.builds_on = [each.id for each in entries[-1:] if spec.queue.in_turn]
             entry.copied_at = copied_at
-            entries.append(replace(entry, status_file=call.needs.status_file, has_all_inputs=call.needs.has_all_inputs))
+            entries.append(replace(entry, status_file=call.needs.status_file, is_of_tool=call.needs.is_of_tool))
         try:
             self._identify(entries)
             with self.ledger.moving_cursor():

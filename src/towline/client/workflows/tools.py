@@ -35,7 +35,7 @@ class Needs:
     writes: list[str] = field(default_factory=list)
     left_out: list[Path] = field(default_factory=list)  # the tool's own files, which stay behind
     status_file: str = ""
-    has_all_inputs: bool = False  # the tool submits a job only once they are there
+    is_of_tool: bool = False
 
 
 def needs_of(text: str, script: Path, start: Path) -> Needs:
@@ -46,6 +46,11 @@ def needs_of(text: str, script: Path, start: Path) -> Needs:
         with contextlib.suppress(ValueError):  # no line that Snakemake has written
             return _for_snakemake(shlex.split(call[1]), start)
     return Needs(start)
+
+
+def own_folders(*, is_cylc: bool) -> tuple[str, ...]:
+    """Where the tool keeps its own records, which it changes while its jobs run. No stale version there counts."""
+    return ("log", ".service") if is_cylc else (".snakemake",)
 
 
 def _for_cylc(text: str, script: Path) -> Needs:
@@ -70,7 +75,7 @@ def _for_cylc(text: str, script: Path) -> Needs:
         bring=[path for path in cylc if path and os.path.isabs(path) and os.path.exists(path)],
         left_out=[*private, run / "log/scheduler", run / "log/db", run / "log/db-journal", status],
         status_file=str(status.relative_to(run)),
-        has_all_inputs=True,
+        is_of_tool=True,
     )
 
 
@@ -88,7 +93,7 @@ def _for_snakemake(words: list[str], start: Path) -> Needs:
         start,
         bring=[*filter(None, commands), *sources],
         writes=[path for path in written if os.path.isdir(path) and not _is_within(Path(path), start)],
-        has_all_inputs=True,
+        is_of_tool=True,
     )
 
 

@@ -4,9 +4,10 @@
 . "$(dirname "$0")/../_lib/chains_lib.sh"
 stand_ins
 first=$(sb --wrap 'echo 1 >restart')
-second=$(sb --dependency="afterok:$first" --wrap 'echo 2 >restart')
-ended "$second"
+second=$(sb --dependency="afterok:$first" --wrap "$(gate fetched); echo 2 >restart")
+ended "$first"
 control || towline fetch "$first" . || give_up fetch
+open_gate fetched; ended "$second"
 towline fetch "$second" . || give_up fetch
 drain; reasons; ls
 same states "$(states)" 'COMPLETED COMPLETED'

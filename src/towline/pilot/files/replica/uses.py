@@ -43,6 +43,7 @@ _MOST_SCRIPT_BYTES = 1 << 16
 _SHELL = re.compile(rb"(ba|da|k|z|t?c)?sh")
 _TIDYING = (b"rm", b"du", b"chmod", b"chgrp", b"chown", b"make")  # `make` also looks for the names that it needs
 _SHOWING = (b"ls", b"tree")
+_LISTERS: dict[bytes, Lister] = {b"ls": "ls", b"find": "find"}
 
 _Key = TypeVar("_Key")
 
@@ -65,6 +66,12 @@ def joined_sights(of_nodes: Iterable[Sights | None]) -> Sights | None:
         sights.appending |= part.appending
         sights.listed |= {path: last_times([each, sights.listed.get(path, {})]) for path, each in part.listed.items()}
     return sights
+
+
+def _lister(program: bytes) -> Lister:
+    if _SHELL.fullmatch(program):
+        return "shell"
+    return "python" if program.startswith(b"python") else _LISTERS.get(program, "other")
 
 
 def _lists_idly(program: bytes, output: int) -> bool:
@@ -149,7 +156,7 @@ class Uses:
                 self._note_look(self._model.path(start, path), time_ns)
         for kind, folder, output, _, time_ns, _, _, program in records if self.keeps_reads else ():
             if kind == LISTED | TIMED and not _lists_idly(program, output):
-                self._note_listing(folder, "shell" if _SHELL.fullmatch(program) else "program", time_ns)
+                self._note_listing(folder, _lister(program), time_ns)
 
     def _note_listing(self, folder: int, lister: Lister, time_ns: int) -> None:
         key, listed = folder in self._model.inodes and self._key_of(self._model.path(folder, b".")), self.sights.listed
