@@ -33,3 +33,13 @@ They are passed over only when nothing else of the rank is left, so `(sleep 20; 
 **What is turned away now.** A daemon that a rank starts and never stops, such as `ssh-agent`, fails the job after 15 minutes. Nothing shows that it has no work left. A pipeline such as `tail -f log | grep x &` did too, [at first](bugs/filter-behind-tail-fails-the-job.md).
 
 **Tests.** `tests/image/test_background.py`, `tests/cli/test_linger.py`, and the property in `tests/pilot/test_scripts_at_random.py`: random background work, under random moves, gives the files that `mpiexec.mpich` gives.
+
+## All are killed together
+
+To save the lines that a filter holds behind `tail -f`, the tail was ended for its sake. A watchdog then took the end of its input for the event that it awaited. Eight of this area's thirteen bugs came from mending that: pipes were held open, shells and interpreters were told apart, and every other reader was *disarmed*, so that its calls failed. It could still [print its alarm](bugs/watchdog-prints-its-alarm-at-the-end.md).
+
+Now the pipes are let drain, and then all leftovers are stopped and killed in one go, as a queue does. No program of the user's sees an end of input that Towline has made.
+
+Killing every process was the plan. That would have brought back the empty digest of `tail -f log | grep day >digest`, which an earlier fix had filled. So a short list of text filters is spared, and `awk` without an `END`. The list can be incomplete without harm: a program that is not on it fares as under a queue.
+
+**Cost.** A script in Perl or Python behind `tail -f` loses the lines in its buffer, and so does a loop behind `tail -f | grep`. A queue loses them too.

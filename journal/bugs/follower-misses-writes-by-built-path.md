@@ -1,6 +1,6 @@
 # A follower without `--writes` builds the path of a folder that its predecessor has changed, and silently reads the old files
 
-**Open.** `tests/known_issues/test_scripts.py` shows it.
+**Fixed.** Such a follower now fails whatever its script names, and the search of its text is deleted. A sound one that never reads the folder needs `--writes` too. `test_writes_through_links_and_in_written_folders_arrive_at_their_own_paths` in `tests/end_to_end/test_followers.py` covers it.
 
 Kind: wrong answer
 Rank: 3

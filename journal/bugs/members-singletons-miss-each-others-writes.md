@@ -1,6 +1,6 @@
 # Members with templates each submit a `singleton` job, and those silently lose each other's changes in a folder of `--writes`
 
-**Open.** `tests/known_issues/test_scripts.py` shows it.
+**Fixed** by a failure that names the folder, if a namesake of another member's has it too. Bringing only that folder's changes was rejected, since a directory records whose changes it has had by job, and not by folder. `test_singleton_jobs_of_members_do_not_share_a_folder_of_writes_in_silence` in `tests/end_to_end/test_followers.py` covers it.
 
 Kind: wrong answer
 Rank: 3
@@ -15,5 +15,3 @@ Control: None was run.
 Avoid: Let each member write a file of its own, and add them up in one later job.
 Made by: not looked into
 Found by: a model that tried what the journal called left over
-
-No fix was tried.

@@ -1,6 +1,6 @@
 # A watchdog behind `tail -f` that prints its alarm after its loop prints it when the script ends
 
-**Open.** `tests/known_issues/cases/watchdog-prints-its-alarm-at-the-end/` shows it.
+**Fixed.** Such a program is [killed together with its `tail`](../background-processes.md#all-are-killed-together). `test_only_a_text_filter_behind_tail_sees_the_end_of_its_input` in `tests/pilot/test_step_ends.py` covers it.
 
 Kind: broken promise
 Rank: 3

@@ -14,3 +14,5 @@
 | `end_to_end/test_job_graphs.py` | A job without races no longer lists the shared folder, and a race may show as a listing or a removed name. | That listing is a race. Each failure is still checked against the graph. |
 | `client/test_workflow_queue.py` | A tool's job with a stale file reads `FAILED`. | It is no longer exempt. |
 | `store/test_removal_times.py` | The model of a poll that dates a file by the poll has gone. | A poll no longer does. `end_to_end/test_forwards.py` checks the same with the real fetch. |
+| `pilot/test_step_ends.py`, `image/test_background.py` | A program behind `tail -f` that buffers is no longer expected to write its lines, unless it is a text filter. It must now print nothing at its end, as well as change nothing. | It is killed with the `tail`, and no longer disarmed. |
+| `end_to_end/test_followers.py` | A follower without `--writes` fails even if its script names no changed path. | It may build the path. |

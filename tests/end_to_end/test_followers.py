@@ -78,12 +78,9 @@ def test_writes_through_links_and_in_written_folders_arrive_at_their_own_paths(m
     [first] = completed(me, "--input", "member", "--writes", scratch, "job.slurm")
     write(me, f"{HEAD} -d afterok:{first}\ncat restart {scratch}/day; readlink member/restart")
     assert me("logs", *completed(me, "--writes", scratch, "job.slurm")).stdout == "30\n31\n../restart\n"
+    (me.cwd / "where").write_text(str(scratch))
+    write(me, f'{HEAD} -d afterok:{first}\ncat "$(cat where)"/day')
     assert f"with --writes {scratch}" in me("wait", *me("submit", "job.slurm").stdout.split(), status=1).stderr
-    me.env["OUT"] = str(scratch)
-    write(me, f'{HEAD} -d afterok:{first}\ncat "$OUT"/day')
-    assert f"with --writes {scratch}" in me("wait", *me("submit", "job.slurm").stdout.split(), status=1).stderr
-    write(me, f'{HEAD} -d afterok:{first}\necho {scratch}/other "$OUT"/other')
-    completed(me, "job.slurm")
 
 
 def test_a_flag_that_the_first_leg_removed_stays_removed_for_a_job_that_takes_the_last_legs_files(me):  # noqa: F811
@@ -130,3 +127,13 @@ def test_a_call_whose_members_would_depend_on_too_many_jobs_is_refused_with_a_re
     first = "first=$(sbatch --parsable -a 1-1500 --wrap true)"
     write(me, f"{HEAD}\n{first}; sbatch -d aftercorr:$first -a 1-1500 --wrap true")
     assert "Let one small job depend" in me("wait", *me("submit", "job.slurm").stdout.split(), status=1).stderr
+
+
+def test_singleton_jobs_of_members_do_not_share_a_folder_of_writes_in_silence(me, tmp_path):  # noqa: F811
+    (scratch := tmp_path / "scratch").mkdir()
+    (me.cwd / "namelist").write_text("member{member}\n")
+    write(me, f"{HEAD} -J tally-{tmp_path.name}\necho 1 >>{scratch}/count", "tally")
+    write(me, f"{HEAD}\nsbatch --parsable -d singleton tally")
+    members = completed(me, "--array", "1-2", "--template", "namelist", "--writes", scratch, "job.slurm")
+    said = me("wait", *(me("logs", member).stdout.strip() for member in members), status=1).stderr
+    assert said.count(f"would not see what that writes in {scratch}") == 1

@@ -146,7 +146,7 @@ async def test_a_lone_tail_copies_a_file_that_came_late_and_its_own_input(rig, s
 
 async def test_a_ranks_watchdog_takes_no_action_when_its_tail_is_ended(rig):
     loop = "while read line; do echo $line >>copy; done"
-    script = f"touch log restart; tail -n +1 -f log | grep . | {{ {loop}; rm restart; }} & seq 3 >>log"
+    script = f"touch log restart; tail -n +1 -f log | {{ {loop}; rm restart; }} & seq 3 >>log"
     spec = await rig.spec(1, "bash", "-c", script, after="cat copy; echo rest*", linger_s=60)
     exited = await rig.launch(spec, await rig.add_nodes("a")).report(Exited)
     assert (exited.failure, await rig.printed(exited)) == (None, "1\n2\n3\nrestart\n")

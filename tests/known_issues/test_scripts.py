@@ -4,7 +4,6 @@ import subprocess
 
 from tests.known_issues.runner import known_issue
 from tests.known_issues.test_steps import passes_the_check
-from towline.client import Client
 
 BATCH = "#!/bin/bash\n#SBATCH -n 1\n"
 
@@ -12,18 +11,6 @@ BATCH = "#!/bin/bash\n#SBATCH -n 1\n"
 def run(towline, *words):
     command = [towline.program, "run", *map(str, words)]
     return subprocess.run(command, cwd=towline.cwd, env=towline.env, input="", capture_output=True, text=True)
-
-
-@known_issue("follower-misses-writes-by-built-path")
-def test_a_follower_that_builds_the_path_of_a_changed_folder_does_not_read_its_old_files(towline, tmp_path):
-    (scratch := tmp_path / "scratch").mkdir()
-    (scratch / "day").write_text("0\n")
-    (towline.cwd / "where").write_text(str(scratch))
-    (towline.cwd / "first").write_text(f"{BATCH}echo 30 >{scratch}/day\n")
-    (towline.cwd / "next").write_text(f'{BATCH}#SBATCH --dependency=afterok:1\ncat "$(cat where)/day"\n')
-    towline("submit", "--writes", scratch, "first"), towline("wait", 1)
-    done = run(towline, "next")
-    return done.stdout == "30\n" or (done.returncode != 0 and "--writes" in done.stderr)
 
 
 @known_issue("echoed-data-passes-success-check")
@@ -66,26 +53,6 @@ def test_a_delivered_link_to_a_folder_leaves_no_copy(towline):
     script = "mkdir -p out/1; echo a >out/1/a; ln -s 1 out/latest"
     towline("run", "-n", 1, "--deliver", f"out:local:{towline.cwd}", "sh", "-c", script)
     return not (towline.cwd / "out/latest.yours").exists()
-
-
-@known_issue("members-singletons-miss-each-others-writes")
-def test_the_singleton_jobs_of_members_count_in_turn_in_a_folder_of_writes(towline, tmp_path):
-    (scratch := tmp_path / "scratch").mkdir()
-    (scratch / "count").write_text("0\n")
-    (towline.cwd / "namelist").write_text("member{member}\n")
-    (towline.cwd / "tally").write_text(
-        f"{BATCH}echo $(($(cat {scratch}/count) + 1)) | tee new; cp new {scratch}/count\n"
-    )
-    (towline.cwd / "model").write_text(f"{BATCH}sbatch --parsable -d singleton tally\n")
-    members = towline("submit", "--array", "1-2", "--template", "namelist", "--writes", scratch, "model").stdout.split()
-    towline("wait", *members)
-    tallies = [towline("logs", member).stdout.strip() for member in members]
-    with Client(towline.home) as client:
-        if any(each.state != "completed" for each in client.wait(tallies)):
-            return True
-    counts = sorted(towline("logs", each).stdout for each in tallies)
-    assert counts[0] == "1\n" and counts[1] in ("1\n", "2\n")
-    return counts[1] == "2\n"
 
 
 @known_issue("unused-step-asks-for-more-cores")

@@ -128,8 +128,8 @@ async def test_a_watchdog_gets_every_line_and_never_the_end_of_its_input(rig):
         tail -f log | {{ found=$(grep -m 1 NaN); : >wrong.3; }} &
         tail -f log | bash -c 'while read -t 900 line; do :; done; : >wrong.4' &
         tail -f log | {sys.executable} -c 'list(open(0)); open("wrong.5", "w")' &
-        tail -n +1 -f log | grep 1 | while read line; do /bin/echo $line; done | sort >digest.1 &
-        tail -n +1 -f log | perl -ne 'print if /1/' >digest.2 &
+        tail -n +1 -f log | while read line; do /bin/echo $line; done | grep 1 | sort >digest.1 &
+        tail -n +1 -f log | perl -ne '$| = 1; print if /1/' >digest.2 &
         until [ "$(pgrep -c -s 0 -r S -x tail)" = 7 ]; do sleep 0.1; done
         srun sleep 1; seq 30 >>log
     """
@@ -137,26 +137,26 @@ async def test_a_watchdog_gets_every_line_and_never_the_end_of_its_input(rig):
     assert (exited.failure, stdout) == (None, "24\nwrong.*\n"), stderr
 
 
-async def test_a_watchdog_that_holds_lines_writes_them_and_takes_no_action(rig, tmp_path):
+async def test_only_a_text_filter_behind_tail_sees_the_end_of_its_input(rig, tmp_path):
     (inputs := tmp_path / "in").mkdir()
-    source = b'int main() { for (int c; (c = getchar()) >= 0;) putchar(c); remove("restart"); fopen("wrong.1", "w"); }'
+    source = b'int main() { while (getchar() >= 0); remove("restart"); puts("alarm"); }'
     for name, flags in (("dynamic", []), ("static", ["-static"])):
         subprocess.run(["cc", "-include", "stdio.h", *flags, "-xc", "-", "-o", inputs / name], input=source, check=True)
     script = f"""
         touch log restart; follow() {{ exec tail -n +1 -f log; }}
-        follow | ./dynamic >copy.1 &
-        follow | ./static | cat >copy.2 &
-        follow | perl -e 'print while <>; unlink "restart"; mkdir "wrong.2"' >copy.3 &
-        follow | awk '1; END {{ system("rm restart"); print >"wrong.3" }}' >copy.4 &
-        follow | {sys.executable} -c 'import os; print(*open(0), end=""); os.rename("restart", "wrong.4")' >copy.5 &
-        follow | sort -S 1 | perl -ne 'open F, ">>copy.6"; print F' >notes &
-        follow | $(command -v mawk || echo awk) '{{ print >"copy.7" }}' &
+        follow | ./dynamic >alarm.1 &
+        follow | ./static | cat >alarm.2 &
+        follow | perl -e '1 while <>; unlink "restart"; print "alarm"' >alarm.3 &
+        follow | awk '/NaN/ {{ exit }} END {{ print "alarm"; system("rm restart") }}' >alarm.4 &
+        follow | {sys.executable} -c 'import os; list(open(0)); print("alarm"); os.remove("restart")' >alarm.5 &
+        follow | sort -S 1 | sed s/^/-/ >copy.1 &
+        follow | awk '{{ print >"copy.2" }}' &
         until [ "$(pgrep -c -s 0 -r S -x tail)" = 7 ]; do sleep 0.1; done
         srun sleep 1; seq 300 >>log
     """
-    after = "cat copy.? | wc -l; echo rest* wrong.*"
+    after = "cat copy.? | wc -l; cat alarm.?; echo rest*"
     exited, stdout, stderr = await outcome(rig, 1, script, sites="a", inputs=inputs, after=after)
-    assert (exited.failure, stdout) == (None, "2100\nrestart wrong.*\n"), stderr
+    assert (exited.failure, stdout) == (None, "600\nrestart\n"), stderr
 
 
 async def test_a_move_after_the_scripts_end_neither_fires_a_watchdog_nor_spares_a_monitor(rig, tmp_path):

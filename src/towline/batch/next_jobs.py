@@ -109,6 +109,7 @@ def next_job(queue: Queue, words: Sequence[str], text: str, caller: Caller, alia
     new_queue.callers_umask, new_queue.callers_limits = caller.umask, caller.soft_limits
     if own:
         new_queue.modules_home, new_queue.own_directives = own.modules_home, own.own_directives
+        new_queue.writes = own.writes
     if members:
         helpers = (caller.submitter.id_lines.get(each, "") for each in sorted(names_run_by(text)))
         new_queue.shared_id = shared_id_in([text, *filter(None, helpers)])

@@ -14,7 +14,6 @@ For each path in the other's history, the first of these rules that fits decides
 No content is copied. Where two files must be compared, the merge yields them, and is sent whether they are equal.
 """
 
-import re
 from collections import ChainMap
 from collections.abc import Collection, Generator, Iterable, Mapping, Sequence
 from typing import TypeVar
@@ -551,23 +550,15 @@ def fetched_tries(own: Tracked, other: Tracked) -> list[int]:
     return [job for tries in other.lineage.tries.values() for job in tries if had.has_fetched(job)]
 
 
-def folders_lacked(own: Tracked, other: Tracked) -> list[bytes]:
-    """After a merge: the other's folders of `--writes` with changes that `own` has no place for."""
+def refuse_lacked_folders(own: Tracked, other: Tracked) -> None:
+    """After a merge. `own` may have no place for the changes in a folder of `--writes`, and would find it as it was."""
     lacked = [path for path in other.history if path in own.history and not own.files.travels(path)]
-    written = other.files.paths.written if other.files.paths else []
-    return [top for top in written if any(is_within(path, top) for path in lacked)]
-
-
-def refuse_if_named(text: bytes, top: bytes, own: Tracked) -> None:
-    """A script that names one of those changes would read the folder as it was before them."""
-    lacked = [path for path in own.history if not own.files.travels(path)]
-    for start, wild in set(re.findall(rb"(" + re.escape(top) + rb"[^\s\0'\"`;:|&<>()$*?{\[]*)([$*?{\[]?)", text)):
-        for path in lacked:
-            if path.startswith(start) if wild else is_within(path, start.rstrip(b"/")):
-                raise Refusal(
-                    f"{_name_of(own.history[path].writes[-1])} has changed {shown(path)}, which this job would find as"
-                    f" it was before. Submit it with --writes {shown(top)}"
-                )
+    for top in other.files.paths.written if other.files.paths else ():
+        for path in (path for path in lacked if is_within(path, top)):
+            raise Refusal(
+                f"{_name_of(own.history[path].writes[-1])} has changed {shown(path)}, which this job would find as"
+                f" it was before. Submit it with --writes {shown(top)}"
+            )
 
 
 def _with_lines(start: File, source: File, appends: Sequence[Write]) -> tuple[File, list[Write]]:

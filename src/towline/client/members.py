@@ -273,6 +273,7 @@ def _member(
             templates=_places_of(places, directory), columns=sorted(columns), stdin=stdin_places
         )
     if spec.queue and start:
+        spec.queue.writes = [os.path.realpath(fill(path, values)) for path in job.writes]
         spec.queue.copy = copies.take(fill_command(job.commands[0].argv, values), programs[0], start, directory, filled)
         if spec.queue.copy and number is not None:
             spec.queue.shared_id = copies.shared_id(spec.queue.copy, resolver.code)

@@ -8,14 +8,13 @@ import asyncio
 import contextlib
 import functools
 import os
-import re
 from collections import OrderedDict
 from dataclasses import dataclass, field
 from weakref import WeakValueDictionary
 
 import msgspec
 
-from towline.chains.tree_follow import Comparing, Merge, fetched_tries, folders_lacked, refuse_if_named
+from towline.chains.tree_follow import Comparing, Merge, fetched_tries, refuse_lacked_folders
 from towline.chains.tree_history import Tracked
 from towline.chains.tree_join import Join, Output
 from towline.coordinator.state.chains.dependencies import Gathered
@@ -25,7 +24,6 @@ from towline.host.tasks import Tasks, together
 from towline.net.network import Network
 from towline.protocol.base import Digest, Refusal
 from towline.protocol.jobs import Stored
-from towline.protocol.settings import SETTINGS_FILE, decode_settings
 from towline.protocol.snapshot import Snapshot
 from towline.protocol.store import Hold
 from towline.store.api import Reader, StoreError
@@ -37,8 +35,6 @@ _JOBS_AT_ONCE = 8
 _OUTPUTS_AHEAD = 16
 _MOST_ENTRIES_AHEAD = 400_000  # about 200 MB. The oldest go first, since their jobs may never be gathered
 _ENTRIES_PER_OUTPUT = 10  # what one takes besides its entries
-_VARIABLE = re.compile(rb'\$(?:(\w+)|\{(\w+)\})"?')  # with the quote that may part it from the rest of a path
-_MOST_PATH_BYTES = 1024
 _OUTPUTS_KEPT = 4  # the members of an ensemble all take from the same one
 
 
@@ -110,7 +106,7 @@ async def _follow(store: StoreClient, order: GatherInputs, content: StoredConten
             return submitted
         own = await asyncio.to_thread(Tracked, submitted, order.submitted_ns, order.received)
     jobs = sorted(order.followed, key=lambda each: not each.is_named)  # so that a side job wins no clash
-    lacked, followed = set[bytes](), {each.run.job for each in jobs}
+    followed = {each.run.job for each in jobs}
     for start in range(0, len(jobs), _OUTPUTS_AHEAD):
         some = jobs[start : start + _OUTPUTS_AHEAD]
         others = await together(_read_followed(store, each, own.files.directory) for each in some)
@@ -124,29 +120,9 @@ async def _follow(store: StoreClient, order: GatherInputs, content: StoredConten
             while files := await asyncio.to_thread(_next_to_compare, merge, are_equal):
                 are_equal = await content.are_equal(*files)
             if other.files.paths and other.files.paths.written:
-                lacked.update(await asyncio.to_thread(folders_lacked, own, other))
-    for top in sorted(lacked):
-        await asyncio.to_thread(refuse_if_named, await _text_of(store, order), top, own)
+                await asyncio.to_thread(refuse_lacked_folders, own, other)
     await asyncio.to_thread(own.forget_oldest, {each.run.job for each in (order.submitter, *jobs) if each})
     return await asyncio.to_thread(own.to_inputs)
-
-
-async def _text_of(store: StoreClient, order: GatherInputs) -> bytes:
-    """The job's script, its arguments, and the variables that were set for it or that the script names."""
-    if not ((spec := order.spec) and spec.queue):
-        return b""
-    texts = [spec.queue.script, *map(os.fsencode, (*spec.programs[0].argv, *spec.env.values()))]
-    env = {}
-    if order.bundle:
-        reader, name = store.reader(order.bundle.sites), spec.queue.copy and os.fsencode(spec.queue.copy.file)
-        for entry in (await read_tree(reader, order.bundle.root)).entries:
-            if entry.path == name and isinstance(entry, File):
-                texts.append(await StoredContent([reader]).read(entry, 0, entry.size_bytes))
-            elif entry.path == SETTINGS_FILE.encode() and isinstance(entry, File):
-                env = decode_settings(await StoredContent([reader]).read(entry, 0, entry.size_bytes)).env
-    env |= {os.fsencode(name): os.fsencode(value) for name, value in spec.env.items()}
-    paths = {name: value for name, value in env.items() if value.startswith(b"/") and len(value) < _MOST_PATH_BYTES}
-    return _VARIABLE.sub(lambda found: paths.get(found[1] or found[2], found[0]), b"\0".join(texts))
 
 
 def _is_member_apart(taken: dict[tuple[int, str], Source], source: Source, job: int) -> bool:

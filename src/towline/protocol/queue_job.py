@@ -83,6 +83,7 @@ class QueueJob(Record, omit_defaults=True):
     appends: bool = False
     directory: str = ""  # in which the script starts
     umask: int | None = None
+    writes: list[str] = []  # the real paths of the folders of `--writes`
     modules_home: str = ""  # of the submitter's module system, if the script calls it
     exported: list[str] = []  # those of `JobSpec.env` that the queue was asked to pass on
     signal: EarlySignal | None = None

@@ -113,6 +113,7 @@ def _comparable(spec: JobSpec) -> JobSpec:
             one_must_fail=[],
             names_in_folders=[],
             implied={},
+            writes=[],
             node_size="asked",
             asked_task_cores=0,
             asked_node_cores=0,

@@ -1,17 +1,15 @@
 """Lets the filters that a script leaves behind write their last lines, before all that it has left is killed.
 
-A *filter* is a process whose stdin is a pipe, such as the script's `tee`, or `grep` behind `tail -f`. Only `tail -f`
-and `sleep` are ended for a filter's sake. Ending any other writer would have a part of its data pass for the whole.
-Under a queue the input behind them would never end, and a filter may take that end for the event that it awaits. So its
-pipe is held open until it has had every line. A *watcher*, which holds no lines, is then killed. Any other filter is
-disarmed before it sees the end: see `pilot/process/disarmed.py`.
+A *filter* is a process whose stdin is a pipe, such as the script's `tee`. One whose input has really ended is waited for.
+Behind `tail -f` the input would never end, and a program may take its end for the event that it awaits. So once the
+pipes are empty, all are killed together, as under a queue. Only standard text filters such as `grep` are spared, since
+they hold lines back and can do nothing but write them.
 """
 
 import asyncio
 import contextlib
 import fcntl
 import os
-import re
 import select
 import signal
 import stat
@@ -22,18 +20,13 @@ from typing import NamedTuple
 
 from towline.pilot.image.leftovers import POLL_S, let_catch_up, names_of, waits_on_pipe
 from towline.pilot.image.records import SavedFilters
-from towline.pilot.image.standard_tools import is_behind, is_idle_tool, is_tail, is_timed, opens_files_for_last_lines
+from towline.pilot.image.standard_tools import is_behind, is_copier, is_idle_tool, is_tail, is_text_filter, is_timed
 from towline.pilot.process import procfs
-from towline.pilot.process.disarmed import disarm
 from towline.shell.shells import shell_among
 
 _STANDSTILL_S = 10.0
 _LOOK_S, _REST_PER_LOOK = 0.25, 200
 _OWN_TIME_FIELDS = (14, 15)  # of /proc/PID/stat
-_WAIT_CALLS = (b"61 ", b"247 ")  # wait4 and waitid
-_SELECT_CALLS = (b"7 ", b"23 ", b"270 ", b"271 ", b"232 ", b"281 ")  # poll, select and epoll, as for `read -t`
-_READ_CALLS = (b"0 ", b"19 ", b"275 ")  # read, readv and splice
-_INTERPRETER = re.compile(r"(python|perl|ruby|tclsh)[\d.]*")
 
 
 class _Input(NamedTuple):
@@ -59,12 +52,6 @@ def _work_of(pid: int) -> object:
     return pid
 
 
-def _writes_of(pid: int) -> object:
-    with contextlib.suppress(OSError):
-        return pid, procfs.table(pid, "io")[b"wchar"]
-    return pid
-
-
 class Filters:
     """Those of one rank. `find` gives its leftovers, parents first."""
 
@@ -72,38 +59,27 @@ class Filters:
         self._find, self._can_run, self._left_s = find, can_run, max(linger_s, _STANDSTILL_S)
         self._ended_early: set[int] | None = None  # pipes. None: any may have
         self._least_unread: dict[int, int] = {}  # by pipe, of those that have had a backlog and still have a writer
-        self._scripts_files: set[int] = set()  # the inodes of what the script itself last had open for writing
-        self._held: dict[int, int] = {}  # by pipe: a descriptor that keeps it from ending
         self.killed: list[str] = []
 
     def saved(self, known_pid: Callable[[int], int], family: Callable[[], list[int]]) -> SavedFilters | None:
         """The processes must be parked. None if there is nothing to keep."""
-        if self._ended_early is None and not self._held:
+        if self._ended_early is None:
             return None
         names = dict[int, tuple[int, int]]()
         for pid in family():
             with contextlib.suppress(OSError):
                 for fd in procfs.descriptors(pid):
                     names[os.stat(f"/proc/{pid}/fd/{fd}").st_ino] = known_pid(pid), fd
-        early, files, held = (
-            [names[inode] for inode in inodes if inode in names]
-            for inodes in (self._ended_early or (), self._scripts_files, self._held)
-        )
-        ended_early = None if self._ended_early is None else early
-        return SavedFilters(ended_early=ended_early, scripts_files=files, held=held, left_s=self._left_s)
+        ended_early = [names[inode] for inode in self._ended_early if inode in names]
+        return SavedFilters(ended_early=ended_early, scripts_files=[], held=[], left_s=self._left_s)
 
     def restore(self, saved: SavedFilters, host_pid: Callable[[int], int]) -> None:
         """Before the processes go on."""
-
-        def paths(names: list[tuple[int, int]]) -> dict[int, str]:
-            found = (f"/proc/{host_pid(pid)}/fd/{fd}" for pid, fd in names)
-            return {os.stat(path).st_ino: path for path in found if os.path.exists(path)}
-
-        self._ended_early = None if saved.ended_early is None else set(paths(saved.ended_early))
-        self._scripts_files, self._left_s = set(paths(saved.scripts_files)), saved.left_s
-        for pipe, path in paths(saved.held).items():
-            with contextlib.suppress(OSError):
-                self._held[pipe] = os.open(path, os.O_WRONLY | os.O_NONBLOCK)
+        paths = (f"/proc/{host_pid(pid)}/fd/{fd}" for pid, fd in saved.ended_early or ())
+        self._ended_early = (
+            None if saved.ended_early is None else {os.stat(p).st_ino for p in paths if os.path.exists(p)}
+        )
+        self._left_s = saved.left_s
 
     async def watch(self, ending: asyncio.Future[int], family: Callable[[], list[int]]) -> None:
         """Notes which pipes end before the script does. A monitor that was read from a here-document has one."""
@@ -113,103 +89,57 @@ class Filters:
             with contextlib.suppress(OSError):
                 script, *others = family()
                 ended = {each.pipe for each in map(_input_of, others) if each and each.has_ended}
-                files = _outputs_of(script)
                 if self._can_run() and procfs.descriptors(script):  # or else it is exiting, which ends its pipes
-                    self._ended_early, self._scripts_files = ended, files
+                    self._ended_early = ended
             rest_s = max(_LOOK_S, (time.thread_time() - began_s) * _REST_PER_LOOK)
 
     async def let_finish(self, *, outlasts_cuts: bool) -> None:
         await self._wait_while(self._work_on_last_lines, outlasts_cuts)
-        if self._held or self._to_end_for_filters():
-            await self._wait_while(self._work_of_tails, outlasts_cuts)
-            await let_catch_up(self._find())
-            while outlasts_cuts and not self._can_run():
-                await asyncio.sleep(POLL_S)
-            self.killed = names_of(pids := self._to_end_for_filters() if self._can_run() else [])
-            await self._end_writers(pids, self._pipes_behind(pids), self._is_watcher, outlasts_cuts)
+        if self._feed_filters(filter(is_idle_tool, self._find())):
+            await self._end_together(outlasts_cuts)
 
     async def end_idle_tools(self) -> list[str]:
-        """For a rank whose other leftovers are waited for, and so are not killed. Returns the tools' names."""
+        """For a rank whose other leftovers are waited for. Returns the names of those that it has killed."""
         await let_catch_up(self._find())
-        names = names_of(tools := list(filter(is_idle_tool, self._find())))
-        endless = [pid for pid in tools if is_tail(pid) and not is_timed(pid)]  # `mpiexec` would see the others end
-        if (pipes := self._pipes_behind(endless)) or self._held:
-            await self._end_writers(tools, pipes, lambda _: False, outlasts_cuts=False)
-        else:
-            _kill(tools)
+        tools = list(filter(is_idle_tool, self._find()))
+        if self._feed_filters(pid for pid in tools if is_tail(pid) and not is_timed(pid)):
+            await self._end_together(outlasts_cuts=False)
+            return self.killed
+        names = names_of(tools)
+        _signal(tools, signal.SIGKILL)  # `mpiexec` would see these end too
         return names
 
-    async def _end_writers(
-        self, pids: list[int], pipes: dict[int, int], is_doomed: Callable[[int], bool], outlasts_cuts: bool
-    ) -> None:
-        """Kills them. Each of the `pipes` ends once its readers have had every line, and are disarmed or killed."""
+    def _feed_filters(self, writers: Iterable[int]) -> bool:
+        inputs = {source.pipe for source in map(_input_of, self._find()) if source}
+        return any(not inputs.isdisjoint(_outputs_of(pid)) for pid in writers)
 
-        def work() -> set[object]:
-            return self._end_drained_pipes(is_doomed) | self._work_on_last_lines()
+    async def _end_together(self, outlasts_cuts: bool) -> None:
+        await self._wait_while(self._work_of_tails, outlasts_cuts)
+        await let_catch_up(self._find())
+        await self._wait_while(self._work_on_last_lines, outlasts_cuts)
+        while outlasts_cuts and not self._can_run():
+            await asyncio.sleep(POLL_S)
+        if not self._can_run():
+            return
+        doomed = list[int]()  # All are stopped first, so that none can act on the end of another.
+        while more := [pid for pid in self._doomed() if pid not in doomed]:
+            _signal(more, signal.SIGSTOP)
+            doomed += more
+        self.killed = sorted({*self.killed, *names_of(doomed)})
+        _signal(doomed, signal.SIGKILL)
+        await self._wait_while(lambda: {pid for pid in doomed if _is_alive(pid)}, outlasts_cuts)
+        await self._wait_while(lambda: {_work_of(pid) for pid in self._find() if not is_copier(pid)}, outlasts_cuts)
 
-        try:
-            for pipe, reader in pipes.items():
-                with contextlib.suppress(OSError):
-                    if pipe not in self._held:
-                        self._held[pipe] = os.open(f"/proc/{reader}/fd/0", os.O_WRONLY | os.O_NONBLOCK)
-            _kill(pids)
-            await self._wait_while(lambda: {pid for pid in pids if _is_alive(pid)}, outlasts_cuts)
-            await self._wait_while(work, outlasts_cuts)
-            while stalled := self._held_alone():
-                self._end_pipes(stalled, is_doomed)
-                await self._wait_while(work, outlasts_cuts)
-        finally:
-            self._end_pipes(self._held_alone(), is_doomed)
-            self._end_pipes(set(self._held), lambda _: False)
-
-    def _is_watcher(self, pid: int) -> bool:
-        """Unlike a shell, an interpreter keeps lines until its input ends. So it is spared if it has its own output."""
-        with contextlib.suppress(OSError):
-            name = os.path.basename(os.fsdecode(procfs.read(pid, "cmdline").partition(b"\0")[0]))
-            if _INTERPRETER.fullmatch(name):
-                return _outputs_of(pid) <= self._scripts_files
-            return bool(shell_among([name.removeprefix("-")]))
-        return False
-
-    def _pipes_behind(self, writers: Iterable[int]) -> dict[int, int]:
-        """Those that would end with them, each with a reader. Not those that the script wrote to, whose end is real."""
-        inputs = {pid: source.pipe for pid in self._find() if (source := _input_of(pid))}
-        pipes, pending = dict[int, int](), list(writers)
-        while pending:
-            written = _outputs_of(pending.pop()) - self._scripts_files
-            readers = [pid for pid, pipe in inputs.items() if pipe in written]
-            pipes |= {inputs.pop(pid): pid for pid in reversed(readers)}
-            pending += readers
-        return pipes
-
-    def _held_alone(self) -> set[int]:
-        return set(self._held).difference(*map(_outputs_of, self._find() if self._held else ()))
-
-    def _readers_of(self, pipe: int) -> dict[int, _Input]:
-        return {pid: source for pid in self._find() if (source := _input_of(pid)) and source.pipe == pipe}
-
-    def _end_drained_pipes(self, is_doomed: Callable[[int], bool]) -> set[object]:
-        """Those whose readers have dealt with their last lines. Returns the work on all whose writers have gone."""
-        work = set[object]()
-        for pipe in self._held_alone():
-            readers = self._readers_of(pipe)
-            unread_bytes = sum(source.unread_bytes for source in readers.values())
-            work.add((pipe, unread_bytes))
-            if not is_doomed(next(iter(readers), 0)):  # it may have read far ahead, which a shell does not
-                work.update(map(_writes_of, readers))
-            is_awaited = any(_awaits_input(pid, pipe) for pid in readers)
-            if not readers or (self._can_run() and not unread_bytes and is_awaited):
-                self._end_pipes({pipe}, is_doomed)
-        return work
-
-    def _end_pipes(self, pipes: set[int], is_doomed: Callable[[int], bool]) -> None:
-        for pipe in pipes:
-            try:
-                pids = [pid for pid in self._readers_of(pipe) if not _make_harmless(pid) or is_doomed(pid)]
-                self.killed = sorted({*self.killed, *names_of(pids)})
-                _kill(pids)
-            finally:
-                os.close(self._held.pop(pipe))
+    def _doomed(self) -> list[int]:
+        """A text filter behind any other program goes too, or a part of that one's data would pass for the whole."""
+        pids = [pid for pid in self._find() if not is_copier(pid)]
+        spared = {pid: source.pipe for pid in pids if is_text_filter(pid) and (source := _input_of(pid))}
+        writers = [pid for pid in pids if not (pid in spared or is_idle_tool(pid) or _is_shell(pid))]
+        for writer in writers:
+            written = _outputs_of(writer)
+            writers += (behind := [pid for pid, pipe in spared.items() if pipe in written])
+            spared = {pid: pipe for pid, pipe in spared.items() if pid not in behind}
+        return [pid for pid in pids if pid not in spared]
 
     async def _wait_while(self, work: Callable[[], set[object]], outlasts_cuts: bool) -> None:
         """While there is any `work`, and it changes. A look may miss a process whose parent is just ending."""
@@ -240,31 +170,17 @@ class Filters:
     def _work_of_tails(self) -> set[object]:
         return {_work_of(pid) for pid in self._find() if is_idle_tool(pid) and is_behind(pid)}
 
-    def _to_end_for_filters(self) -> list[int]:
-        """The idle tools for which filters wait, and first the shells that would go on to their next commands."""
-        pids = self._find()
-        inputs = {pid: source for pid in pids if (source := _input_of(pid))}
-        awaited = {source.pipe for source in inputs.values() if not source.has_ended}
-        doomed, readers = set[int](), set[int]()
-        for pid in reversed(pids if awaited else ()):
-            with contextlib.suppress(OSError):
-                is_writing_tool = pid not in inputs and is_idle_tool(pid) and _writes_to(pid, awaited)
-                if is_writing_tool or not doomed.isdisjoint(procfs.children(pid)):
-                    doomed.add(pid)
-                elif pid in inputs and _is_reading(pid) and not procfs.children(pid):
-                    readers.add(pid)
-        for pid in reversed(pids if doomed else ()):
-            if not readers.isdisjoint(procfs.children(pid)):
-                readers.add(pid)
-                if _waits_for_child(pid):
-                    doomed.add(pid)
-        return [pid for pid in pids if pid in doomed]
 
-
-def _kill(pids: Iterable[int]) -> None:
+def _signal(pids: Iterable[int], number: int) -> None:
     for pid in pids:
         with contextlib.suppress(ProcessLookupError, PermissionError):
-            os.kill(pid, signal.SIGKILL)
+            os.kill(pid, number)
+
+
+def _is_shell(pid: int) -> bool:
+    with contextlib.suppress(OSError):
+        return bool(shell_among([os.fsdecode(procfs.read(pid, "cmdline").partition(b"\0")[0]).removeprefix("-")]))
+    return False
 
 
 def _outputs_of(pid: int) -> set[int]:
@@ -278,40 +194,9 @@ def _outputs_of(pid: int) -> set[int]:
     return inodes
 
 
-def _make_harmless(pid: int) -> bool:
-    with contextlib.suppress(OSError):
-        if not opens_files_for_last_lines(pid):
-            disarm(pid)
-        return True
-    return False
-
-
-def _awaits_input(pid: int, pipe: int) -> bool:
-    """From that pipe, and not from a command that it runs for the last line."""
-    with contextlib.suppress(OSError):
-        for thread in map(int, os.listdir(f"/proc/{pid}/task")):
-            call = procfs.read(thread, "syscall")
-            if call.startswith(_READ_CALLS) and os.stat(f"/proc/{pid}/fd/{int(call.split()[1], 16)}").st_ino == pipe:
-                return True
-            if call.startswith(_SELECT_CALLS) and thread == pid:
-                return True
-    return False
-
-
-def _writes_to(pid: int, pipes: set[int]) -> bool:
-    files = (os.stat(f"/proc/{pid}/fd/{fd}") for fd in procfs.descriptors(pid))
-    return any(stat.S_ISFIFO(each.st_mode) and each.st_ino in pipes for each in files)
-
-
 def _is_reading(pid: int) -> bool:
     with contextlib.suppress(OSError):
         return waits_on_pipe(pid)
-    return False
-
-
-def _waits_for_child(pid: int) -> bool:
-    with contextlib.suppress(OSError):
-        return procfs.read(pid, "syscall").startswith(_WAIT_CALLS)
     return False
 
 

@@ -18,8 +18,6 @@ from towline.pilot.process import procfs
 # The tool's own help text in GNU's and uutils' coreutils, or BusyBox's. A file of many tools goes by argv[0].
 _HELP_TEXTS = {
     b"sleep": (b"Pause for NUMBER seconds", b"BusyBox is a multi-call binary"),
-    b"sort": (b"sorted concatenation of all FILE(s)",),
-    **dict.fromkeys((b"awk", b"nawk", b"mawk"), (b"Usage: mawk",)),
     b"timeout": (b"Start COMMAND, and kill it if still running",),
     b"tail": (b"lines of each FILE to standard output.\nWith more than", b"BusyBox is a multi-call binary"),
 }
@@ -27,6 +25,7 @@ _NO_FILE = re.compile(rb"-|\+?[\d.]+$")  # an option of `tail`, or its number
 _WRITE_CALL = b"1 "
 _PARENT_FIELD = 4  # of /proc/PID/stat
 _AWK_MAY_ACT_AT_END = re.compile(rb"\b(END|getline)\b|^-f|^(-W *)?e(xec)?$")
+_TEXT_FILTER = re.compile(rb"[ef]?grep|sed|cat|tee|cut|tr|sort|uniq|wc|gzip|bzip2|xz|zstd")
 _BY_NAME = re.compile(rb"-\w*F|--retry|--follow=n")
 
 
@@ -99,12 +98,13 @@ def is_timed(pid: int) -> bool:
     return False
 
 
-def opens_files_for_last_lines(pid: int) -> bool:
-    """And for nothing else. `sort` has temporary ones, and `mawk` looks at no line until it has a block of them."""
+def is_text_filter(pid: int) -> bool:
+    """Whether the end of its input only makes it write what it has held back."""
     with contextlib.suppress(OSError):
-        if (tool := _tool_of(pid) or b"").endswith(b"awk"):
+        name = os.path.basename(procfs.read(pid, "cmdline").partition(b"\0")[0])
+        if name.endswith(b"awk"):
             return not any(map(_AWK_MAY_ACT_AT_END.search, _arguments(pid)))
-        return tool == b"sort"
+        return bool(_TEXT_FILTER.fullmatch(name))
     return False
 
 

@@ -293,7 +293,6 @@ class Dependencies:
         order.absent = _not_given(asked, waiting.missing)
         order.submission, order.submitted_ns = job.submission, int(job.submitted_at * 1e9)
         if queue := spec.queue:
-            order.spec, order.bundle = spec, replication.stored(spec.bundle) if spec.bundle else None
             order.submitter, order.received = givers.ended.get(queue.submitter), queue.received
             order.followed = [each for each in givers.ended.values() if each is not order.submitter]
         context.instruct(order)

@@ -7,7 +7,7 @@ there while the caller's datasets are recounted, unless its chain is over.
 
 import functools
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 
 from msgspec.structs import replace
 
@@ -185,12 +185,13 @@ class QueueCalls:
         spec.keeps_inputs, spec.replaces_deliveries_of = False, own.replaces_deliveries_of
         spec.queue = replace(queue, follows=follows, one_must_fail=one_must_fail, submitter=job.id)
         spec.queue.filled_for = _filled_for(own)
+        problem = f"it depends on job {unknown[0][:80]}, which is none of yours" if unknown else ""
         if call.is_singleton and spec.queue.filled_for is not None:
+            problem = problem or self._shared_with_other_members(job, spec.name, queue.writes, follows)
             others = (each for each in self._namesakes(job, spec.name) if not isinstance(each.state, Ended))
             spec.queue.only_after = sorted({each.id for each in others}.difference(follows), key=int)
             spec.needs += spec.queue.only_after
         specs = [replace(spec, member=member) for member in call.members] or [spec]
-        problem = f"it depends on job {unknown[0][:80]}, which is none of yours" if unknown else ""
         try:
             self._submissions.check(job.user, specs)
         except Refusal as refusal:
@@ -201,6 +202,17 @@ class QueueCalls:
         self._recounts.tell_doubts(job.id, context.tables.jobs[made[0]])
         for name in made if problem else ():
             context.apply(context.tables.jobs[name], events.CannotRun(stops.InputsRefused(problem)))
+
+    def _shared_with_other_members(self, caller: Job, name: str, writes: list[str], follows: Collection[JobId]) -> str:
+        """Another member's namesake gives the new job nothing, so it would miss their changes in a common folder."""
+        for other in self._namesakes(caller, name) if writes else ():
+            queue = self._context.tables.specs[other.id].queue
+            if other.id not in follows and queue and (common := set(writes).intersection(queue.writes)):
+                return (
+                    f"`singleton` puts it after job {other.id}, which is another member's, so it would not see what that"
+                    f" writes in {min(common)}. Give each member's jobs a name of their own, and gather in one later job"
+                )
+        return ""
 
     def _followed(self, job: Job, call: SubmitCall) -> tuple[dict[JobId, Ending], list[list[JobId]], list[str]]:
         """Returns what `dependencies_of` does, and the words that name no job."""
