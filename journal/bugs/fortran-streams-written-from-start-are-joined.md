@@ -1,6 +1,6 @@
 # Fortran members each open one new stream with `position='append'` and write it with `pos=1`, and their versions are silently joined
 
-**Open.** `tests/known_issues/cases/fortran-streams-written-from-start-are-joined/` shows it.
+**Fixed.** A stream that is opened on an empty file no longer counts as opened to append, so the two versions are rivals. The price is that sound appenders to a new stream are turned away too, with the usual message. `tests/end_to_end/test_no_rivals.py` shows it.
 
 Kind: wrong answer
 Rank: 3

@@ -1,6 +1,6 @@
 # A login script that a job submits silently misses what the profile's program makes of one computed value of a variable that it never names
 
-**Open.** `tests/known_issues/cases/profiles-library-reads-a-variable/` shows it.
+**Fixed** by a refusal. If the profile runs another language than the shell's, or a compiled program of the user's, it is taken to read every variable, so only the values that were tried can be passed on. That deleted the watch on Python's lookups, and the guesses from libraries' text that are described below. A system's shell script is read like the user's. What `module`, conda and Spack do is still known only by the trials, so the two `tides` below still differ. `test_so_is_one_that_a_library_reads_or_whose_name_is_computed` in `tests/programs/test_profile_trials.py` covers it.
 
 Kind: wrong answer
 Rank: 3

@@ -10,4 +10,4 @@ Only adding `for` and `read` to the guess was rejected, by reasoning, since it l
 
 **Cost.** A shell or Perl script of the system's shows no lookups. It is covered only by the trials with a marked and an unset value, as in release 1d6c495b, so this shape is back in [the open bug](profiles-library-reads-a-variable.md).
 
-**Test.** `test_installed_code_counts_only_for_what_it_is_seen_to_read` in `tests/programs/test_profile_trials.py`.
+**Test.** `test_a_standard_script_counts_for_what_it_names_and_another_language_for_all` in `tests/programs/test_profile_trials.py`.

@@ -204,6 +204,7 @@ void note_rewound_by_fortran(int fd);
 /* disarmed.c. The call is in its *at form. */
 int is_an_action(const struct call *call);
 /* fortran.c. Set while the thread is in an `open` statement that is to go to the end of its file. */
+enum { AS_A_STREAM = 2 }; /* or else 1. A stream may be written at any position, so in an empty file it shows no append */
 extern __thread __attribute__((tls_model("initial-exec"))) int opens_to_append;
 /* guard.c */
 int raise_guard(void);

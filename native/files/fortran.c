@@ -19,7 +19,9 @@ struct open_statement {
 
 __thread __attribute__((tls_model("initial-exec"))) int opens_to_append;
 
-static int says_append(const char *text, size_t bytes) { return bytes >= 6 && !strncasecmp(text, "append", 6); }
+static int says(const char *word, const char *text, size_t bytes) {
+    return bytes >= strlen(word) && !strncasecmp(text, word, strlen(word));
+}
 
 static void *known_open_in(void *scope) { return dlvsym(scope, "_gfortran_st_open", "GFORTRAN_8"); }
 
@@ -47,8 +49,10 @@ EXPORT void _gfortran_st_open(struct open_statement *given) {
     void *scope = scope_of(__builtin_return_address(0));
     void (*open_unit)(struct open_statement *) = open_in(scope);
     if (known_open_in(scope))
-        opens_to_append = (given->flags & HAS_ACCESS && says_append(given->access, given->access_bytes)) ||
-                          (given->flags & HAS_POSITION && says_append(given->position, given->position_bytes));
+        opens_to_append = (given->flags & HAS_ACCESS && says("append", given->access, given->access_bytes)) ||
+                          (given->flags & HAS_POSITION && says("append", given->position, given->position_bytes));
+    if (opens_to_append && given->flags & HAS_ACCESS && says("stream", given->access, given->access_bytes))
+        opens_to_append = AS_A_STREAM;
     open_unit(given);
     opens_to_append = 0;
     if (scope != RTLD_NEXT) dlclose(scope);

@@ -116,7 +116,7 @@ static long on_found(struct call *call) {
     if (!entry || entry->flags & OUTSIDE) return 0;
     enum finding how = call->arg[3];
     if (how == REWOUND_BY_FORTRAN) return status.st_size ? 0 : log_use(call, entry, TO_APPEND, WAS_REWOUND, "");
-    int is_to_append = (how == OPENED || how == REWOUND) && opens_to_append;
+    int is_to_append = (how == OPENED || how == REWOUND) && opens_to_append && (opens_to_append != AS_A_STREAM || status.st_size);
     long verdict = is_to_append ? log_to_append(call, entry, !status.st_size) : 0;
     if (verdict || entry->id >= MOST_INPUTS) return verdict;
     if (how == TESTED) return log_tested(call, entry);

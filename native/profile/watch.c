@@ -15,7 +15,6 @@ int __close(int fd);
 int _IO_fclose(FILE *file);
 
 static char log_path[PATH_MAX];
-static char folder[PATH_MAX / 2];
 static char words[3][PATH_MAX];
 
 static char *value_of(const char *name) {
@@ -27,8 +26,8 @@ static char *value_of(const char *name) {
 
 __attribute__((constructor)) static void begin(int argc, char **argv) {
     for (int at = 0; at < 3 && at < argc; at++) snprintf(words[at], PATH_MAX, "%s", argv[at]);
-    snprintf(folder, sizeof folder, "%s", value_of("TOWLINE_PROFILE_WATCH") ?: "");
-    if (folder[0]) snprintf(log_path, PATH_MAX, "%s/log", folder);
+    const char *folder = value_of("TOWLINE_PROFILE_WATCH");
+    if (folder) snprintf(log_path, PATH_MAX, "%s/log", folder);
 }
 
 /* It never makes the log, so a daemon that the profile has started writes nothing once that is gone. */
@@ -63,18 +62,7 @@ int fclose(FILE *file) {
     return _IO_fclose(file);
 }
 
-/* Python finds programs/profile/profile_python.py in the folder, whatever the profile has made of PYTHONPATH. */
-static char *with_folder(char *path) {
-    if (!path || !path[0]) return folder;
-    size_t size = strlen(folder) + strlen(path) + 2;
-    char *longer = malloc(size);
-    if (!longer) return path;
-    snprintf(longer, size, "%s:%s", folder, path);
-    return longer;
-}
-
 char *getenv(const char *name) {
     note("", name);
-    char *value = value_of(name);
-    return folder[0] && !strcmp(name, "PYTHONPATH") ? with_folder(value) : value;
+    return value_of(name);
 }

@@ -100,6 +100,16 @@ def test_fortran_appends_only_from_that_open_on_and_may_end_with_endfile(jobs, s
     assert jobs.sh(f"cat {name}").split().count("7") == (rows or 1)
 
 
+def test_fortran_streams_that_are_written_from_their_first_byte_are_not_joined(jobs):
+    opens = "open(9, file='new', access='stream', form='formatted', position='append')"
+    (jobs.towline.cwd / "add.f90").write_text(f"{opens}\nwrite(9, *, pos=1) 7\nend\n")
+    jobs.sh("gfortran add.f90 -o add")
+    first, second = jobs.submit("./add"), jobs.submit(f"{GATE}; ./add")
+    assert jobs.outcome(first) == ("COMPLETED", "")
+    jobs.outcome(jobs.let_end(second))
+    assert jobs.sh("cat new").split() == ["7"]
+
+
 @pytest.mark.parametrize(
     ("steps", "rows"),
     [

@@ -2,7 +2,6 @@
 
 import os
 import subprocess
-import sys
 
 import pytest
 
@@ -287,7 +286,9 @@ LIBRARIES = {
         ("python3 -m named", True),
         ("python3 -B -c 'import computed' 2>/dev/null", True),
         ("~/built", True),
-        ("python3 -c 'import other, json, logging, argparse'; date; id; grep -r MODE ~/lib/none", False),
+        ("python3 -c 'import os; exit(\"fast\" not in os.environ.values())'", True),
+        ("perl -e 'exit !grep /^fast$/, values %ENV'", True),
+        ("date; id; grep -r MODE ~/lib/none", False),
     ],
 )
 def test_so_is_one_that_a_library_reads_or_whose_name_is_computed(tmp_path, command, is_refused):
@@ -306,18 +307,10 @@ def test_so_is_one_that_a_library_reads_or_whose_name_is_computed(tmp_path, comm
     [
         ("which ls", "PROGRAM", False),
         ("ldd /bin/ls", "file", False),
-        (f"{sys.executable} -m pip completion --bash", "NAME", False),
-        ("python3 -c 'import copies'", "MODE", False),
-        ("python3 -c 'import looks'", "MODE", True),
+        ("python3 -c pass", "MODE", True),
     ],
 )
-def test_installed_code_counts_only_for_what_it_is_seen_to_read(tmp_path, command, name, is_refused):
-    (installed := tmp_path / "site-packages").mkdir()
-    (installed / "sitecustomize.py").write_text("import sys; sys.key = 'EDOM'[::-1]")
-    (installed / "looks.py").write_text("import os, sys; os.environ.get(sys.key)")
-    (installed / "copies.py").write_text(
-        "import os; dict(os.environ), [*os.environ.items()]\ndef unused(): return os.environ['MODE']"
-    )
-    text = f"export PYTHONPATH=~/site-packages OUT=usual; MODE=1 {command}"
+def test_a_standard_script_counts_for_what_it_names_and_another_language_for_all(tmp_path, command, name, is_refused):
+    text = f"export OUT=usual; {command}"
     ours, _ = both(tmp_path, text, f"export {name}=$1", {name: "fast"})
     assert ours == ("refused" if is_refused else "usual")

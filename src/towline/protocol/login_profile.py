@@ -1,5 +1,7 @@
 """What the submitter's profile does to variables, for a login script that a job submits far from that profile."""
 
+import re
+
 from towline.protocol.base import Record
 
 Variables = dict[bytes, bytes]
@@ -7,6 +9,8 @@ Outcome = dict[bytes, bytes | None]  # values after the profile, which may hold 
 
 # They stand for the value that the job gave a variable, and for what it put before and after the first value.
 WHOLE, FRONT, BACK = b"\0w", b"\0f", b"\0b"
+SEARCH_PATH = re.compile(r"(MAN|INFO|MODULE|PYTHON|C|CLASS|\w*(LIBRARY|CONFIG|PREFIX|INCLUDE)_)?PATH|XDG_\w+_DIRS")
+STATE_OF_A_TOOL = re.compile(r"_*(CONDA|CE|MAMBA|SPACK|LMOD|MODULES?)_\w*|LOADEDMODULES|_LMFILES_|_ModuleTable\w+|PS1")
 
 
 class Trials(Record, omit_defaults=True):
@@ -27,3 +31,4 @@ class Profile(Record):
     trials: dict[bytes, Trials]  # for each variable that it sets or reads
     unloading_scripts: list[str] = []  # the names of the job's scripts that unload modules
     read_by_programs: list[bytes] = []  # that it runs. For these variables, only a value that was tried is known
+    may_read_any: bool = False  # it runs a program whose reads cannot be seen, so that holds for every variable

@@ -1,9 +1,9 @@
 """Lets the filters that a script leaves behind write their last lines, before all that it has left is killed.
 
-A *filter* is a process whose stdin is a pipe, such as the script's `tee`. One whose input has really ended is waited for.
-Behind `tail -f` the input would never end, and a program may take its end for the event that it awaits. So once the
-pipes are empty, all are killed together, as under a queue. Only standard text filters such as `grep` are spared, since
-they hold lines back and can do nothing but write them.
+A *filter* is a process whose stdin is a pipe, such as the script's `tee`. It is waited for if its input has really
+ended. Behind `tail -f` the input would never end, and a program may take its end for the event that it awaits. So once
+the pipes are empty, all are killed together, as under a queue. Only standard text filters such as `grep` are spared,
+since they hold lines back and can do nothing but write them.
 """
 
 import asyncio

@@ -1,4 +1,8 @@
-"""Finds the variables that the programs which a profile runs may read. No trace shows those, so it reads their code."""
+"""Finds the variables that the programs which a profile runs may read.
+
+No trace shows those. A standard command's lookups are watched, and a shell script's code is read. Any other program may
+read any variable.
+"""
 
 import contextlib
 import os
@@ -12,6 +16,8 @@ from towline.programs.profile.profile_reads import Reads
 from towline.programs.profile.profile_watch import uses_in_login
 from towline.shell.shell_text import read_script
 
+ANY_NAME = "*"
+_OTHER_LANGUAGE = re.compile(r"(.*/)?(tclsh|python|perl|ruby|lua|node|R|Rscript|julia|php|java)[\d.]*")
 _INTERPRETER = r"(?:(?:ba|da|k|z|t?c|tcl)?sh|python|perl|ruby|lua|node|Rscript|julia|[gm]?awk|make|envsubst)[\d.]*"
 _RUNS_CODE = re.compile(rf"(?<![\w.-]){_INTERPRETER}[ \t].*")
 _INLINE = re.compile(rf"(?<![\w.-]){_INTERPRETER} [^\n']*?(?:'([^']*)'|<<-? *['\"\\]?(\w+)(?s:(.*?))\n\s*\2\b)")
@@ -23,14 +29,7 @@ _NOT_RUN = re.compile(r"(?m)^[ \t+]*(#|alias ).*")
 _TRACED = re.compile(r"(?m)^\++ (?!'?\[|(?:test|export|local|declare|case|for) |\w+=(?:'.*'|\S*)$).*")
 _VARIABLE = re.compile(r"\$\{?[?#]?([A-Za-z_]\w*)\}?")
 _LOOKUP = re.compile(r"""(?i)\b(?:(?:get)?env|environ(?:\.get)?)(?: *[(\[{] *["']?|\.| (?=\w+\]))(\w+)""")
-_STRING = re.compile(rb"(?<!\w)([A-Za-z_]\w{1,80}+)\0")
-_OF_ANY_BINARY = re.compile(r"TMPDIR|TE?MP|TZ|LANG|LC_\w+|OMP_\w+")  # its runtime library names these
-_OF_ANY_PROGRAM = re.compile(rf"{_OF_ANY_BINARY.pattern}|HOME|USER|PWD|TERM|COLUMNS|LINES|(PYTHON|PERL|LUA_|TCL)\w*")
-_NOT_THE_USERS = re.compile(
-    r"/(proc|sys|dev|etc|opt|nix|snap|(usr/)?(s?bin|lib\w*)|usr/(local|share))/.*"
-    r"|.*/(lib(64)?/(python|perl|ruby|R|tcl)[\d.]*|(site|dist)-packages|node_modules|gems)/.*"
-)
-_COMPUTED_LOOKUP = re.compile(r"""(?i)\b(?:getenv|environ(?:\.get)?) *[(\[] *(?!["']\w+["'] *[]),])|\bENV[{\[]"?\$""")
+_OF_ANY_PROGRAM = re.compile(r"TMPDIR|TE?MP|TZ|LANG|LC_\w+|OMP_\w+|HOME|USER|PWD|TERM|COLUMNS|LINES")
 _IN_SHELL = re.compile(r"#!.*\b(ba|da|k|z|t?c)?sh\b")
 _SET_OUTRIGHT = re.compile(r"\b(\w+)=(?![^\n;]*\b\1\b)")
 _SET_BY_A_COMMAND = re.compile(r"\b(?:for +(\w+)|(?:read|local|getopts +\S+)((?: +[\w-]+)+))")
@@ -52,8 +51,7 @@ def read_by_programs(shell: str, reads: Reads, env: Mapping[str, str], assigned:
         seen.add(path)
         with contextlib.suppress(OSError), open(path, "rb") as file:
             if is_elf(Path(path)):
-                strings = {each.decode() for each in _STRING.findall(file.read(_MOST_BYTES))}
-                names |= {s for s in strings if (s.isupper() or s in assigned) and not _OF_ANY_BINARY.fullmatch(s)}
+                names.add(ANY_NAME)
             else:
                 codes.append(code := _COMMENT.sub("", os.fsdecode(file.read(_MOST_BYTES))))
                 waiting += _programs_in(code, env, os.path.dirname(path))
@@ -64,25 +62,18 @@ def read_by_programs(shell: str, reads: Reads, env: Mapping[str, str], assigned:
 
 
 def read_by_libraries(shell: str, start: Mapping[str, str], assigned: Collection[str]) -> set[str]:
-    """Those of the `assigned` that its programs look up as it runs, or that the user's own libraries do."""
+    """Those of the `assigned` that its programs look up as it runs, or that their shell scripts name."""
     uses = [use for use in uses_in_login(shell, start) if not any(map(_TOOL.fullmatch, use.command))]
+    if any(_OTHER_LANGUAGE.fullmatch(use.command[0]) for use in uses):
+        return {ANY_NAME}
     names = {use.variable for use in uses}
-    for path in {use.file for use in uses if os.path.isfile(use.file) and not _NOT_THE_USERS.fullmatch(use.file)}:
+    for path in {use.file for use in uses if os.path.isfile(use.file) and not use.file.startswith(("/proc/", "/sys/"))}:
         with contextlib.suppress(OSError):
-            if "\0" not in (text := read_script(Path(path))):
-                names.update(_named_in(path, text, assigned))
+            if _IN_SHELL.match(text := read_script(Path(path))):
+                code = _COMMENT.sub("", text)
+                own = " ".join([*_SET_OUTRIGHT.findall(code), *map("".join, _SET_BY_A_COMMAND.findall(code))])
+                names.update(set(_VARIABLE.findall(code)).difference(own.split()))
     return {name for name in assigned if name in names and not _OF_ANY_PROGRAM.fullmatch(name)}
-
-
-def _named_in(path: str, library: str, assigned: Collection[str]) -> Iterator[str]:
-    """Where it computes a name, any counts that its strings can make up. Python's lookups are seen instead."""
-    yield from _LOOKUP.findall(code := _COMMENT.sub("", library))
-    if _IN_SHELL.match(library):
-        own = " ".join([*_SET_OUTRIGHT.findall(code), *map("".join, _SET_BY_A_COMMAND.findall(code))])
-        yield from set(_VARIABLE.findall(code)).difference(own.split())
-    elif _COMPUTED_LOOKUP.search(code) and not path.endswith(".py"):
-        parts = set(re.findall(r"[A-Z\d]+", " ".join(re.findall(r"""["']([\w{}%$]+)["']""", code)).upper()))
-        yield from (name for name in assigned if parts.issuperset(name.split("_")))
 
 
 def _programs_in(code: str, env: Mapping[str, str], folder: str) -> Iterator[str]:

@@ -13,10 +13,20 @@ from msgspec.structs import replace
 
 from towline.batch.login_profile import UNLOADS_MODULES
 from towline.programs.profile.login import after_login, of_a_new_login
-from towline.programs.profile.profile_programs import read_by_libraries, read_by_programs
+from towline.programs.profile.profile_programs import ANY_NAME, read_by_libraries, read_by_programs
 from towline.programs.profile.profile_reads import reads_of_profile
 from towline.protocol.base import Refusal
-from towline.protocol.login_profile import BACK, FRONT, WHOLE, Outcome, Profile, Trials, Variables
+from towline.protocol.login_profile import (
+    BACK,
+    FRONT,
+    SEARCH_PATH,
+    STATE_OF_A_TOOL,
+    WHOLE,
+    Outcome,
+    Profile,
+    Trials,
+    Variables,
+)
 from towline.shell.shells import interpreter_of, is_login, shell_among
 
 _FRONT, _BACK = "/towline-front:", ":/towline-back"
@@ -24,8 +34,6 @@ _PART_OF_A_MARK = re.compile(rb"towline.(front|back)", re.IGNORECASE)
 _FIRST_LINE = re.compile(r"#! ?/[\w./+-]+ +-[\w-]+")  # it may be in a here-document
 _ASSIGNMENT = re.compile(r"\b(\w+)\+?=|\b(?:unset|unsetenv|setenv|export|read|for)((?: +[\w-]+)+)")
 _PLAIN_VALUE = re.compile(r"""\b(?:(\w+)=|setenv +(\w+) +)(['"]?)([\w./:@+-]+)\3(?![^\s,;])""")
-_SEARCH_PATH = re.compile(r"(MAN|INFO|MODULE|PYTHON|C|CLASS|\w*(LIBRARY|CONFIG|PREFIX|INCLUDE)_)?PATH|XDG_\w+_DIRS")
-_STATE_OF_A_TOOL = re.compile(r"_*(CONDA|CE|MAMBA|SPACK|LMOD|MODULES?)_\w*|LOADEDMODULES|_LMFILES_|_ModuleTable\w+|PS1")
 _MOST_TRIED_ALONE, _AT_ONCE = 32, 4
 _MOST_WORDS_LENGTH = 50_000  # the kernel allows 128 KiB for a variable
 
@@ -69,18 +77,19 @@ def learn_profile(
         alone = [*sorted(own.intersection(assigned)), *bench.read_among(sorted(set(assigned) - own))]
         reads = tracing.result()
         unseen = read_by_programs(shell, reads, usual, assigned) | watching.result()
-        unseen = {name for name in unseen if not (_SEARCH_PATH.fullmatch(name) or _STATE_OF_A_TOOL.fullmatch(name))}
+        unseen |= assigned.keys() if ANY_NAME in unseen else set()
+        unseen = {name for name in unseen if not (SEARCH_PATH.fullmatch(name) or STATE_OF_A_TOOL.fullmatch(name))}
         reads.tested |= unseen.intersection(assigned)
         reads.compared |= unseen.intersection(assigned)
-        others = {name for name in reads.used.difference(assigned) if not _STATE_OF_A_TOOL.fullmatch(name)}
-        others.update(filter(_SEARCH_PATH.fullmatch, _differing(start, usual) - assigned.keys()))  # a tool adds to them
+        others = {name for name in reads.used.difference(assigned) if not STATE_OF_A_TOOL.fullmatch(name)}
+        others.update(filter(SEARCH_PATH.fullmatch, _differing(start, usual) - assigned.keys()))  # a tool adds to them
         others = set(map(os.fsdecode, sent(dict.fromkeys(others, "-"))))
         unknown = [*alone, *sorted(reads.tested.intersection(assigned).difference(alone))]
-        alone += sorted(others, key=lambda name: (not _SEARCH_PATH.fullmatch(name), name not in own, name))
+        alone += sorted(others, key=lambda name: (not SEARCH_PATH.fullmatch(name), name not in own, name))
         trials = bench.try_together(own.difference(assigned, others)) | dict.fromkeys([*unknown, *others], Trials())
         trials |= zip(alone, pool.map(bench.try_alone, alone[:_MOST_TRIED_ALONE]), strict=False)
         for name in (*unknown, *others):
-            is_path = _SEARCH_PATH.fullmatch(name)
+            is_path = SEARCH_PATH.fullmatch(name)
             if (name in reads.compared and not is_path) or (
                 name in reads.tested and bench.looks_for(reads.words, name, trials[name])
             ):  # so what a marked value gave says nothing of other values
@@ -102,7 +111,8 @@ def learn_profile(
         after_start=sent(usual),
         after_login=sent(after_a_login),
         trials={name: trials[os.fsdecode(name)] for name in names},
-        read_by_programs=sorted(sent(dict.fromkeys(unseen, "-"))),
+        read_by_programs=sorted(sent(dict.fromkeys(unseen - {ANY_NAME}, "-"))),
+        may_read_any=ANY_NAME in unseen,
         unloading_scripts=sorted(name for name, code in scripts if name.isprintable() and UNLOADS_MODULES.search(code)),
     )
 

@@ -2,18 +2,14 @@
 
 import contextlib
 import os
-import re
 import tempfile
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
 from towline.host.native import NATIVE_DIR
-from towline.programs.profile import profile_python
 from towline.programs.profile.login import after_login
 from towline.protocol.base import Refusal
-
-_CACHED_MODULE = re.compile(r"__pycache__/(\w+)\.[\w.-]+\.pyc$")
 
 
 class Use(NamedTuple):
@@ -25,14 +21,13 @@ class Use(NamedTuple):
 
 
 def uses_in_login(shell: str, env: Mapping[str, str]) -> Iterator[Use]:
-    """Without those of the login shell itself. A module of Python's stands for its cached form."""
+    """Without those of the login shell itself."""
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder:
         (log := Path(folder, "log")).touch()
-        Path(folder, "sitecustomize.py").symlink_to(profile_python.__file__)
         preload = f"{NATIVE_DIR}/libtowline-profile.so {env.get('LD_PRELOAD', '')}"
         with contextlib.suppress(Refusal):
             after_login(shell, {**env, "LD_PRELOAD": preload, "TOWLINE_PROFILE_WATCH": folder})
         strings = iter(os.fsdecode(log.read_bytes()).split("\0"))
     for *command, file, variable in set(zip(*[strings] * 5, strict=False)):
-        if command[:2] != [shell, "-l"] and file != profile_python.__file__:
-            yield Use(tuple(command), _CACHED_MODULE.sub(r"\1.py", file), variable)
+        if command[:2] != [shell, "-l"]:
+            yield Use(tuple(command), file, variable)

@@ -209,8 +209,8 @@ class QueueCalls:
             queue = self._context.tables.specs[other.id].queue
             if other.id not in follows and queue and (common := set(writes).intersection(queue.writes)):
                 return (
-                    f"`singleton` puts it after job {other.id}, which is another member's, so it would not see what that"
-                    f" writes in {min(common)}. Give each member's jobs a name of their own, and gather in one later job"
+                    f"`singleton` puts it after job {other.id}, which is another member's, so it would not see what"
+                    f" that writes in {min(common)}. Give each member's jobs a name of their own"
                 )
         return ""
 
