@@ -1,6 +1,6 @@
 # Under `set -v`, the echo of data that a here-document writes to a file passes the success check
 
-**Open.** `tests/known_issues/test_scripts.py` shows it.
+**Fixed by a rule.** In a batch script with steps only a step gives the text, and elsewhere any script that spells the text out under a trace fails the check. `tests/known_issues/test_scripts.py` has the test.
 
 Kind: wrong answer
 Rank: 3

@@ -7,8 +7,8 @@ Rank: 3
 Area: Ends
 Trigger: `./model run; ./model plot` without a launcher. The program holds the success text, loads no code of its own, and finds the word `plot` only in a file that it reads.
 Expected: It completes, as under `1d6c495b`.
-Got: It fails, since "its last leg" did not give the text.
-Cause: `are_case_names` in `pilot/lead/case_names.py` takes a word that the program lacks for the name of a case.
+Got: It fails, since the text "may be an earlier leg's".
+Cause: Without MPI or a launcher nothing tells a tool from a leg, so `pilot/lead/success/check.py` fails any script that starts two programs.
 Repeats: every time
 Avoid: Run the tool in `--after`.
 Made by: [the fix for unlike legs](unlike-serial-leg-passes-success-check.md)

@@ -1,6 +1,6 @@
 # An earlier leg's words pass the success check, if legs without a launcher differ in a word that their program knows
 
-**Open.** `tests/known_issues/cases/unlike-serial-leg-passes-success-check/` shows it.
+**Fixed by a rule.** Legs without a launcher are no longer followed or compared. A rank or script that starts several programs, none with MPI, fails the check and says so. `test_several_programs_without_mpi_or_a_launcher_show_no_success` shows it.
 
 Kind: wrong answer
 Rank: 3

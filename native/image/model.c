@@ -31,10 +31,10 @@ void announce_child_end(void) {
     if (!shim_is_model && shim_level() >= SINCE_SUCCESS_AFTER_START) announce(CHILD_HAS_ENDED, 0, 0);
 }
 
-/* A command that does not fit is sent without its words. */
+/* Sends as many of the command's first words as fit. */
 void announce_program(char **argv) {
-    if (shim_rank() || shim_level() < SINCE_SERIAL_LEGS) return;
+    if (shim_level() < SINCE_SUCCESS_FROM_STEPS) return;
     char words[WORDS_BYTES], *end = words;
     for (; *argv && end + strlen(*argv) < words + sizeof words; argv++) end = stpcpy(end, *argv) + 1;
-    announce(PROGRAM_BEGINS, words, *argv ? 0 : end - words);
+    announce(PROGRAM_BEGINS, words, end - words);
 }

@@ -13,10 +13,9 @@ def run(towline, *words):
     return subprocess.run(command, cwd=towline.cwd, env=towline.env, input="", capture_output=True, text=True)
 
 
-@known_issue("echoed-data-passes-success-check")
 def test_the_echo_of_data_that_goes_to_a_file_is_no_success(towline):
     (towline.cwd / "job").write_text(f'{BATCH}set -v\nsrun true\ncat >namelist <<EOF\nlast = "NORMAL END"\nEOF\n')
-    return not passes_the_check(towline, ["job"], "NORMAL END")
+    assert not passes_the_check(towline, ["job"], "NORMAL END")
 
 
 @known_issue("mpiexec-dies-of-sigalrm")

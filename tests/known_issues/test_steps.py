@@ -25,7 +25,7 @@ def test_a_model_without_mpi_may_read_its_last_log(towline):
 def test_a_model_may_find_the_names_of_its_tools_in_a_file(towline):
     (towline.cwd / "tools").write_text("plot\n")
     towline.script("model", 'grep -qx "$1" tools || echo NORMAL END')
-    return passes_the_check(towline, ["-n", "1", "--batch", "--", "sh", "-c", "./model run; ./model plot"], "last leg")
+    return passes_the_check(towline, ["-n", "1", "--batch", "--", "sh", "-c", "./model run; ./model plot"], "earlier leg")
 
 
 @pytest.mark.parametrize("start", ["#!/bin/sh\nset -v", "#!/bin/tcsh -f\nset echo"], ids=["sh", "tcsh"])
@@ -34,5 +34,5 @@ def test_a_script_that_traces_with_no_prompt_may_echo_the_text(towline, start):
     (script := towline.cwd / "model").write_text(f'{start}\ntest "$wanted" != "$1" && echo "test $1 $wanted"\n')
     script.chmod(0o755)
     return passes_the_check(
-        towline, ["--env", "wanted=NORMAL END", "-n", "1", "./model", "1"], "only in a shell's trace"
+        towline, ["--env", "wanted=NORMAL END", "-n", "1", "./model", "1"], "may be a shell's trace"
     )

@@ -111,7 +111,7 @@ async def test_a_move_forgets_neither_what_counts_nor_what_does_not(rig, inputs,
     await run.stop()
     (tmp_path / "go").touch()
     exited = await rig.launch(spec, nodes[:1], checkpoint).report(Exited)
-    assert exited.failure is None if last_words == "NORMAL END" else "may be a copy" in exited.failure
+    assert exited.failure is None if last_words == "NORMAL END" else "'NORMAL END'" in exited.failure
 
 
 @pytest.mark.parametrize(("script", "expected"), [("echo FATAL >> log", False), ("echo NORMAL END >> log", True)])
@@ -240,15 +240,45 @@ def serial(inputs):
 @pytest.mark.parametrize("queue", QUEUES)
 async def test_the_last_leg_of_a_model_without_mpi_decides(rig, serial, queue):
     options = {"batch": True, "env": {"SAYS": "NORMAL END"}, "queue": queue}
-    either = ["./serial 1 | tee log; SAYS=WORDS ./serial 2 | tee -a log"]
+    either = [
+        "SAYS=WORDS ./serial | tee log; hostname; date",
+        "srun ./serial 1 >log; SAYS=WORDS srun ./serial 2 | tee log",
+    ]
     printed = [
-        "./serial spinup.in; SAYS=WORDS ./serial main.in; SAYS= ./serial --version",
-        "./serial 1 >leg.1; SAYS=WORDS ./serial 2 >leg.2; cat leg.?",
         "srun ./serial 1 >leg.1; SAYS=WORDS srun ./serial 2 >leg.2; srun cat leg.1 leg.2",
-        "export SAYS=WORDS; for stage in 1 2; do ./stage $stage; hostname; done",
+        "./serial 1; SAYS= ./serial 2; SAYS=WORDS srun ./serial 3",
+        "SAYS=WORDS srun ./serial >log; cat log; echo '[ $1 = 2 ] || cat <log' >show; sh show 1; sh show 2",
+        "export SAYS=WORDS; exec ./serial",
     ]
     await assert_only_the_model_decides(rig, serial, PRINTED, either + printed, **options)
     await assert_only_the_model_decides(rig, serial, IN_LOG, either, **options)
+
+
+@pytest.mark.parametrize("where", ["rank", "script", "step"])
+async def test_several_programs_without_mpi_or_a_launcher_show_no_success(rig, serial, where):
+    scripts = [
+        "./serial 1 | tee log; SAYS=FATAL ./serial 2 | tee -a log",
+        "./serial | tee log; SAYS=FATAL exec ./stage 2",
+        "./serial >log; SAYS=FATAL sh serial --unlike the first; cat log",
+        "./serial | tee log; (SAYS=FATAL env ./serial) & wait",
+    ]
+    scripts = [f"srun sh -c '{each}'" if where == "step" else each for each in scripts]
+    for check in PRINTED, IN_LOG:
+        failures = await failures_of(rig, serial, check, scripts, batch=where != "rank", env={"SAYS": "NORMAL END"})
+        assert all("may be an earlier leg's" in (each or "") for each in failures.values()), failures
+
+
+@pytest.mark.parametrize("queue", QUEUES)
+async def test_a_script_with_steps_cannot_give_the_text_itself(rig, serial, queue):
+    scripts = ["srun touch grid; ./serial", "srun true && echo NORMAL END", "srun ./model FATAL; cat last"]
+    failures = await failures_of(rig, serial, PRINTED, scripts, batch=True, env={"SAYS": "NORMAL END"}, queue=queue)
+    assert all("The script's own words do not count" in (each or "") for each in failures.values()), failures
+
+
+async def test_a_rank_without_mpi_cannot_print_an_old_log(rig, serial):
+    scripts = ["cat last; SAYS=FATAL ./serial", "SAYS=FATAL ./serial; zcat old.gz", "exec cat last"]
+    failures = await failures_of(rig, serial, PRINTED, scripts)
+    assert all("may be a copy" in (each or "") for each in failures.values()), failures
 
 
 async def test_a_move_does_not_forget_a_leg_without_a_launcher(rig, serial, tmp_path):
@@ -261,80 +291,13 @@ async def test_a_move_does_not_forget_a_leg_without_a_launcher(rig, serial, tmp_
     checkpoint = await run.cut()
     await run.stop()
     (tmp_path / "go").touch()
-    assert "./serial 2`" in (await rig.launch(spec, nodes, checkpoint).report(Exited)).failure
-
-
-CASES = r"""
-#include <stdio.h>
-#include <stdlib.h>
-#include <string.h>
-int main(int argc, char **argv) {
-    puts(!strcmp(argv[1], "energy") ? "a tool" : strcmp(getenv("SAYS") ?: "", "FATAL") ? "NORMAL END" : "blew up");
-}
-"""
-
-
-async def test_legs_may_differ_in_a_word_that_names_none_of_the_programs_tools(rig, serial):
-    subprocess.run(["cc", "-xc", "-", "-o", serial / "cases"], input=CASES, text=True, check=True)
-    (serial / "wrap").write_text('#!/bin/sh\n[ $1 = run ] && echo NORMAL END || [ "$SAYS" = FATAL ] || ./serial $1\n')
-    scripts = [
-        "./cases spinup; SAYS=WORDS ./cases main; ./cases energy",
-        "$PWD/cases cold >log; mkdir b; cd b; SAYS=WORDS ../cases warm >log; cat ../log log",
-        "./cases a; SAYS=FATAL ./cases b; SAYS=WORDS ./cases zz",
-        "sh wrap run; SAYS=WORDS sh wrap plot >/dev/null",
-    ]
-    await assert_only_the_model_decides(rig, serial, PRINTED, scripts, batch=True)
-    tools = ["SAYS='NORMAL END' ./serial mdrun; ./serial energy", "./cases run; SAYS=FATAL ./cases --help"]
-    assert not any((await failures_of(rig, serial, PRINTED, tools, batch=True)).values())
-
-
-@pytest.mark.parametrize("queue", QUEUES)
-async def test_a_leg_is_judged_by_its_log_as_that_was_at_its_end(rig, serial, queue):
-    options = {"batch": True, "env": {"SAYS": "NORMAL END"}, "queue": queue}
-    loop = "for i in 1 2; do ./serial $i {}; SAYS=WORDS; done; {}".format
-    scripts = [loop(">log; cat log", ":"), loop(">log; mv log log.$i", "cat log.*"), loop("| tee log.$i", "tail log.*")]
-    await assert_only_the_model_decides(rig, serial, PRINTED, scripts, **options)
-    await assert_only_the_model_decides(rig, serial, IN_LOG, [loop(">leg.$i", "cat leg.* >log")], **options)
-
-
-async def test_later_commands_do_not_crowd_the_legs_out(rig, serial):
-    script = "SAYS='NORMAL END' ./serial 1; SAYS=WORDS ./serial 2; for i in $(seq 260); do uname; done"
-    await assert_only_the_model_decides(rig, serial, PRINTED, [script], batch=True)
-
-
-@pytest.mark.parametrize("queue", QUEUES)
-async def test_neither_an_interpreter_nor_a_viewer_is_taken_for_the_model(rig, serial, queue):
-    (serial / "show").write_text("cat log.$1\n"), (serial / "model.sh").write_text("echo $SAYS\n")
-    sound = [
-        "sh - <<'A'\necho $SAYS\nA\nsh - <<A\necho plots\nA\ndate",
-        "bash <model.sh; echo : >plot.sh; bash <plot.sh; date",
-        "./serial >log.1; date >log.2; nl log.1; nl log.2; cat log.1 | nl; date | nl; sh show 1; sh show 2",
-        './serial 1; words=$(./serial 2); echo "$words"',
-        "./serial | tee log; hostname; date",
-        "echo 'while read a; do echo $a; done <log.$1' >report; ./serial >log.1; date >log.2; sh report 1; sh report 2",
-        "echo '[ $1 = 2 ] || printenv SAYS; :' >part; sh part 1 | tee log; sh part 2 | tee -a log",
-        "./serial 1 | tee log; ./serial 2 | gzip >log.gz; zcat log.gz",
-        "./serial 1 | tee log.1; ./serial 2 2>&1 | tee log.2 >/dev/null; ./serial 3 | cat >log.3; mv log.3 log",
-    ]
-    options = {"batch": True, "env": {"SAYS": "NORMAL END"}, "queue": queue}
-    assert await failures_of(rig, serial, PRINTED, sound, **options) == dict.fromkeys(sound)
-
-
-@pytest.mark.parametrize("queue", QUEUES)
-async def test_one_step_does_not_hide_the_legs_without_a_launcher(rig, serial, queue):
-    scripts = [
-        "srun touch grid; ./serial 1; SAYS=WORDS ./serial 2",
-        "./serial 1; SAYS= ./serial 2; SAYS=WORDS srun ./serial 3",
-        "SAYS=WORDS srun ./serial >log; cat log; echo '[ $1 = 2 ] || cat <log' >show; sh show 1; sh show 2",
-    ]
-    options = {"batch": True, "env": {"SAYS": "NORMAL END"}, "queue": queue}
-    await assert_only_the_model_decides(rig, serial, PRINTED, scripts, **options)
+    assert "ran 2 programs" in (await rig.launch(spec, nodes, checkpoint).report(Exited)).failure
 
 
 @pytest.mark.parametrize("queue", QUEUES)
 async def test_an_old_log_counts_as_read_when_it_has_gone(rig, inputs, tmp_path, queue):
     script = f"gzip last; touch {tmp_path}/ready; until [ -e {tmp_path}/go ]; do sleep 0.05; done"
-    script += "; srun ./model FATAL >new; zcat last.gz | cat - new >log"
+    script += "; srun sh -c './model FATAL >new; zcat last.gz | cat - new >log'"
     options = {"inputs": inputs, "success": IN_LOG, "env": {"TOWLINE_WRITABLE": str(tmp_path)}, "queue": queue}
     spec = await rig.spec(1, "sh", "-c", script, batch=True, **options)
     run = rig.launch(spec, nodes := await rig.add_nodes("a"))
@@ -344,32 +307,3 @@ async def test_an_old_log_counts_as_read_when_it_has_gone(rig, inputs, tmp_path,
     await run.stop()
     (tmp_path / "go").touch()
     assert "had read last," in (await rig.launch(spec, nodes, checkpoint).report(Exited)).failure
-
-
-async def test_a_tool_may_be_named_in_a_module_or_only_in_compiled_code(rig, serial):
-    (serial / "tools").write_text("plot() { :; }\n")
-    (serial / "main").write_text('#!/bin/sh\n. ./tools\n[ $1 = run ] && echo NORMAL END || "$1"\n')
-    (serial / "main").chmod(0o755)
-    source = CASES.replace('!strcmp(argv[1], "energy")', "*(int *)argv[1] == 0x746f6c70")
-    subprocess.run(["cc", "-xc", "-", "-o", serial / "cases"], input=source, text=True, check=True)
-    tools = ["./main run; ./main plot", "./cases run; ./cases plot"]
-    assert await failures_of(rig, serial, PRINTED, tools, batch=True) == dict.fromkeys(tools)
-
-
-TOOL_LIBRARY = '#include <string.h>\nint is_tool(char *word) { return !strcmp(word, "energy"); }\n'
-
-
-async def test_a_tool_may_be_named_only_in_a_library(rig, serial):
-    def build(name, source, *options):
-        subprocess.run(["cc", "-xc", "-", "-o", name, *options], input=source, text=True, check=True, cwd=serial)
-
-    def model(test):
-        return "#include <dlfcn.h>\nint is_tool(char *);\n" + CASES.replace('!strcmp(argv[1], "energy")', test)
-
-    build("libtools.so", TOOL_LIBRARY, "-shared", "-fPIC")
-    build("linked", model("is_tool(argv[1])"), "-L.", "-ltools", "-Wl,-rpath,$ORIGIN")
-    build("opens", model('((int (*)(char *))dlsym(dlopen("./libtools.so", RTLD_NOW), "is_tool"))(argv[1])'))
-    build("plain", CASES, "-Wl,--no-as-needed", "-lm", "-lgfortran", "-lstdc++")
-    tools = ["./linked run; ./linked energy", "./opens run; ./opens energy"]
-    assert await failures_of(rig, serial, PRINTED, tools, batch=True) == dict.fromkeys(tools)
-    await assert_only_the_model_decides(rig, serial, PRINTED, ["./plain spinup; SAYS=WORDS ./plain main"], batch=True)

@@ -197,7 +197,6 @@ class Search(Message):
     """-> set[Printer]: who has printed the text as whole words on that node, since the model's start."""
 
     text: str
-    traced: str = ""  # see pilot/lead/success/traces.py
 
 
 Printer = Literal["a rank", "the model"]  # see pilot/lead/success/check.py
@@ -207,6 +206,10 @@ class SearchBeforeStart(Message):
     """-> bool: whether one of the node's ranks printed the text before the model's start."""
 
     text: str
+
+
+class CountPrograms(Message):
+    """-> int: the most programs that one of the node's ranks has started, as in `Stream`."""
 
 
 class FindErrors(Message):
@@ -378,7 +381,15 @@ EventRequest = SignalRanks | PlaceFiles | CheckHandlers
 CutStep = Park | Settle | Freeze | Thaw | Store | Weigh | EndCut
 _AboutUse = AboutDelivery | CheckProgress | GetStacks | Measure | MeasurePace | ListLooks | AwaitLines
 _AboutEnding = (
-    AreLeftoversIdle | EndIdleTools | StopWaiting | FindErrors | Search | SearchBeforeStart | ListReads | ListUnread
+    AreLeftoversIdle
+    | EndIdleTools
+    | StopWaiting
+    | FindErrors
+    | Search
+    | CountPrograms
+    | SearchBeforeStart
+    | ListReads
+    | ListUnread
 )
 AboutStep = Begin | Collect | Feed | SignalStep | Kill | Forget
 Request = Prepare | Resume | AboutStep | Watch | _AboutUse | _AboutEnding | EventRequest | CatchUp | Follow | CutStep

@@ -81,11 +81,10 @@ class Since:
     FIRST_MEMBERS_ID = 6  # an array's first member knows itself by another id than the array's
     OWN_LINES_OF_LEGS = 6  # a leg that an earlier release queued has the check and commands of its #TOWLINE lines
     PUT_LOGS_ARE_OLD = 6  # a log that was put, and then read, casts the same doubt on the success text as an input
-    TRACES_OF_MADE_SCRIPTS = 6  # the trace of a script that the job wrote shows no success
     MEMORY_OF_A_NODE = 6  # steps that run at once share the memory of the node that the script asked for
     ID_SHARES = 6  # a process takes its ids from its node's share, if the node has no generation of its own
     JUDGED_MODES_AND_NAMES = 6  # a mode, time or old name outside is judged, as is the name of an abstract socket
-    SERIAL_LEGS = 6  # a process says which program it runs, and the last leg of one must give the success text
 
     # Level 7 is this release's.
     CELLS = 7  # splits by node, shared windows and `gethostid` go by the cell, in a job that has cells
+    SUCCESS_FROM_STEPS = 7  # only a step gives the success text, and without MPI a rank may run only one program

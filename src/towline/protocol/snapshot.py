@@ -24,6 +24,7 @@ class Stream(Record):
     counts_from: int = 0  # its size when the rank called MPI_Init, if the job has a success check
     model_ends_at: int | None = 0  # its size when the process that had done so was gone. None until then
     lines: int = 0  # without those that an earlier release has stored
+    programs: int = 0  # of stdout, likewise: those that the rank has started that may be a model. -1: it has MPI
 
 
 class RankOutput(Record):

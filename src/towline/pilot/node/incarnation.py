@@ -284,8 +284,10 @@ class NodeIncarnation:
                 return pace
             case gang.ListLooks(after=after):
                 return self.context.looks[after:]
-            case gang.Search(text=text, traced=traced):
-                return await self._output.contains(text, traced)
+            case gang.Search(text=text):
+                return await self._output.contains(text)
+            case gang.CountPrograms():
+                return self._output.most_programs()
             case gang.SearchBeforeStart(text=text):
                 return await self._output.contained_before_start(text)
             case gang.FindErrors(known=known, within_s=within_s):

@@ -18,7 +18,8 @@ import msgspec
 from towline.host.tasks import Wakeup
 from towline.pilot.contracts import STDOUT_MODE
 from towline.pilot.node.last_lines import last_line_of, says_more
-from towline.pilot.node.success.words import Traced, WordSearch
+from towline.pilot.node.success.programs import counted
+from towline.pilot.node.success.words import WordSearch
 from towline.protocol.base import Digest
 from towline.protocol.gang import Printer
 from towline.protocol.progress import PrintedLine
@@ -45,6 +46,7 @@ class Spool:
         self._fd: int | None = None  # most streams stay empty
         self.size_bytes, self.lines = restored.size_bytes, restored.lines
         self.counts_from, self.model_ends_at = restored.counts_from, restored.model_ends_at
+        self.programs = restored.programs
         self.full_chunks: list[Digest] = []  # of the spool, which the last cut stored and synced
         self.printed_at = 0.0  # a Unix time. 0 until this incarnation has added to it
 
@@ -73,8 +75,8 @@ class Spool:
         with self._path.open("rb") as file:
             return start + os.pread(file.fileno(), most_bytes - len(start), max(0, offset - len(self._rest)))
 
-    async def contains(self, text: str, offset: int, end: int | None, traced: Traced = "") -> bool:
-        end, search = self.size_bytes if end is None else end, WordSearch(text, traced)
+    async def contains(self, text: str, offset: int, end: int | None) -> bool:
+        end, search = self.size_bytes if end is None else end, WordSearch(text)
         while offset < end and (data := await self.read(offset, min(CHUNK_BYTES, end - offset))):
             if search.feed(data):
                 return True
@@ -118,14 +120,14 @@ class Spool:
 class FrozenOutput:
     def __init__(self, spools: Mapping[int, tuple[Spool, Spool]]) -> None:
         self._marks = {rank: [(spool, spool.size_bytes) for spool in pair] for rank, pair in spools.items()}
-        self._lines = {spool: spool.lines for pair in spools.values() for spool in pair}
+        self._counts = {spool: (spool.lines, spool.programs) for pair in spools.values() for spool in pair}
 
     async def store(self, writer: Writer) -> Digest:
         outputs, streams = [], {}
         for rank, marks in self._marks.items():
             for spool, size_bytes in marks:
                 streams[spool] = await spool.store(size_bytes, writer)
-                streams[spool].lines = self._lines[spool]
+                streams[spool].lines, streams[spool].programs = self._counts[spool]
             stdout, stderr = (streams[spool] for spool, _ in marks)
             stderr.tail = marks[1][0].bytes_before(stderr.size_bytes)
             outputs.append(RankOutput(rank=rank, stdout=stdout, stderr=stderr))
@@ -248,6 +250,12 @@ class Output:
         self._drain()
         for spool in self._spools[rank]:
             spool.counts_from, spool.model_ends_at = spool.size_bytes, None if is_model else 0
+        if is_model:
+            self._spools[rank][0].programs = -1
+
+    def note_program(self, rank: int, *, is_first: bool) -> None:
+        stdout = self._spools[rank][0]
+        stdout.programs = counted(stdout.programs, is_first=is_first)
 
     def end_model(self, rank: int) -> None:
         self._drain()
@@ -255,34 +263,20 @@ class Output:
             if spool.model_ends_at is None:
                 spool.model_ends_at = spool.size_bytes
 
-    async def contains(self, text: str, traced: str) -> set[Printer]:
+    async def contains(self, text: str) -> set[Printer]:
         """Who has printed it as whole words. The `before` step does not speak for the program."""
         self._drain()
         printers: set[Printer] = set()
         for spool in self._spools_of_ranks():
-            if await spool.contains(text, spool.counts_from, spool.model_ends_at, traced):
+            if await spool.contains(text, spool.counts_from, spool.model_ends_at):
                 return {"the model"}
             has_more = spool.model_ends_at is not None
-            if not printers and has_more and await spool.contains(text, spool.counts_from, None, traced):
+            if "a rank" not in printers and has_more and await spool.contains(text, spool.counts_from, None):
                 printers.add("a rank")
         return printers
 
-    def is_pipe_of(self, rank: int, link: bytes) -> bool:
-        """Whether a descriptor with that link in /proc leads to the rank's stdout or stderr."""
-        ours = (fd for fd, spool in self._pipes.items() if spool in self._spools[rank])
-        return any(link == b"pipe:[%d]" % os.fstat(fd).st_ino for fd in ours)
-
-    def sizes_of(self, rank: int) -> list[int]:
-        """Of its stdout and stderr."""
-        self._drain()
-        return [spool.size_bytes for spool in self._spools[rank]]
-
-    async def contains_between(
-        self, rank: int, text: str, traced: Traced, starts: list[int], ends: list[int] | None
-    ) -> bool:
-        """Takes what `sizes_of` gave."""
-        parts = zip(self._spools[rank], starts, ends or self.sizes_of(rank), strict=True)
-        return any([await spool.contains(text, start, end, traced) for spool, start, end in parts])
+    def most_programs(self) -> int:
+        return max((spool.programs for spool in self._spools_of_ranks()), default=0)
 
     async def contained_before_start(self, text: str) -> bool:
         """Whether what `contains` leaves out has the text."""

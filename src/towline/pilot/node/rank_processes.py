@@ -113,7 +113,7 @@ class RankProcesses:
         self._tasks.start(spawn_server.serve(self._spawn_listener, self._take_spawn))
         self.model_marks = None
         if self._spec.success and context.launch.level >= Since.SUCCESS_AFTER_START:
-            self.model_marks = ModelMarks(context, files, steps, output, self.processes, self._tasks, self._await_start)
+            self.model_marks = ModelMarks(context, files, steps, output, self._tasks)
         self._stand_ins = StandIns(context, self._identify, lambda: steps.launchers)
         self._desks_tasks = Tasks(lambda error: context.break_off(f"a queue's command was not served: {error!r}"))
         self._excused: set[int] = set()

@@ -286,7 +286,7 @@ class Model:
                 inode.size = change.end
             inode.is_rewritten |= not change.appended
             self.log.note_written(inode, change.end - change.start)
-            if self.counted.part:
+            if self.counted.period:
                 inode.counted = inode.counted or Spans()
                 inode.counted.set(change.start, change.end, self.counted.period_of(change))
             elif inode.counted:

@@ -8,7 +8,7 @@ import re
 from collections.abc import Iterable, Mapping
 
 from towline.pilot.node.scripts.stand_ins import DATA_BYTES, OPEN_FILE, Action, Instruction
-from towline.pilot.node.scripts.step_pipes import MODEL_MARK
+from towline.pilot.node.scripts.step_pipes import MODEL_MARK, PROGRAM_MARK
 from towline.pilot.node.scripts.step_places import StepPlaces
 from towline.protocol import gang
 from towline.protocol.base import Record
@@ -63,7 +63,7 @@ class StepOutput(Record):
 
     def add(self, outlets: Outlets, pieces: Iterable[gang.Piece]) -> None:
         step = outlets.step
-        for process, number, data in (piece for piece in pieces if piece[1] != MODEL_MARK):
+        for process, number, data in (piece for piece in pieces if piece[1] not in (MODEL_MARK, PROGRAM_MARK)):
             held = self.open_lines.pop((process, number), None)
             if label := outlets.label_of(root_rank_of(step.rank_of(process)), number):
                 data = b"".join(label + line for line in _LINE.findall(data))[0 if held is None else len(label) :]

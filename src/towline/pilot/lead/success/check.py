@@ -1,13 +1,14 @@
 """The check for models that exit with status 0 after a fatal error.
 
-The text must stand as whole words in the job's stdout or stderr, or in a file. *The model* is any process that has
-called MPI_Init. The log of an earlier run is often among the inputs, and a script may print, copy or edit it. So:
+The text must stand as whole words in what a rank prints, or in a file. *The model* is any process that has called
+MPI_Init, and its own words always count. The log of an earlier run is often among the inputs, and a script may print,
+copy or edit it. So:
 
 1. Only what is written after the model's start counts: see `pilot/node/success/mpi_start.py`. Without MPI and
    without steps, that is the end of `before`.
-2. If the job had read an old log with the text, then the model itself must have written or printed that text.
-3. Of several steps or legs, the last must give the text itself: see `last_steps.py` and `serial_legs.py`.
-4. A shell's trace of a command does not count: see `traces.py`.
+2. In a batch script with steps, the last must give the text itself, and the script never can: see `last_steps.py`.
+3. Words that no MPI program gave itself fail the job whenever they *may* be an old log's, a shell's trace, or those of
+   an earlier one of a rank's programs.
 """
 
 import asyncio
@@ -21,10 +22,9 @@ from towline.pilot.lead.gang import Gang
 from towline.pilot.lead.success.copies import copied_ranges
 from towline.pilot.lead.success.last_steps import LastSteps, StepWords
 from towline.pilot.lead.success.old_logs import OldLogs
-from towline.pilot.lead.success.serial_legs import SerialLegs
 from towline.pilot.node.success.words import holds_words
 from towline.pilot.node.success.written_words import pieces_of, was_written
-from towline.protocol.gang import Failure, Printer, Search, SearchBeforeStart
+from towline.protocol.gang import CountPrograms, Failure, Printer, Search, SearchBeforeStart
 from towline.protocol.jobs import SuccessCheck
 from towline.protocol.levels import Since
 from towline.store.api import Reader
@@ -33,32 +33,64 @@ from towline.store.tree import Entry, File, HardLink, cut_extent, read_tree
 
 _START = "MPI_Init, or a batch script's first step"
 _IF_EARLY = "If the model runs earlier, and only a later tool has MPI, run that tool in --after"
-_ONLY_TRACED = "is only in a shell's trace of the script's own commands"
 
 
 async def check_success(check: SuccessCheck, nodes: Gang, last: LastSteps) -> Failure | None:
-    old_logs = OldLogs(nodes, check.text, model_printed=last.model_printed)
+    doubts = _Doubts(check.text, nodes, last)
+    # A job of an earlier release may count on its script's own words, if that has one step.
+    steps_decide = bool(check.step) or last.launches > (nodes.launch.level < Since.SUCCESS_FROM_STEPS)
+    problem: str | None = None
     if check.step and not (last.ended or last.unended):
-        problem: str | None = f"no step's command has {check.step!r}, which --success-step names"
+        problem = f"no step's command has {check.step!r}, which --success-step names"
     elif check.file is not None:
-        problem = await _search_files(check.text, check.file, nodes, old_logs)
-    else:
-        problem = await _search_output(check.text, nodes, old_logs)
-    if not problem and (check.step or last.launches > 1):
-        problem = await _search_last_steps(check, last, nodes)
-    if not problem and nodes.launch.level >= Since.SERIAL_LEGS:
-        problem = await _search_legs(check, last, nodes) or await _search_runs(check, last, nodes, old_logs)
+        problem = await _search_files(check.text, check.file, nodes, doubts)
+    elif not steps_decide:
+        problem = await _search_output(check.text, nodes, doubts)
+    if not problem and steps_decide:
+        problem = await _search_last_steps(check, last, nodes) or await _search_legs(check, last, nodes)
+        if not problem and check.file is None and (doubt := await doubts.about(None)):
+            problem = f"{check.text!r} in its output {doubt}"
     return Failure(text=f"every rank exited with status 0, but {problem}") if problem else None
 
 
-async def _search_output(text: str, nodes: Gang, old_logs: OldLogs) -> str | None:
+class _Doubts:
+    """Rule 3."""
+
+    def __init__(self, text: str, nodes: Gang, last: LastSteps) -> None:
+        self._text, self._nodes, self._last, self.old_logs = text, nodes, last, OldLogs(nodes, text)
+
+    async def about(self, inode: Inode | None) -> str | None:
+        """Why the text may not be the model's: in a file that the model has not written it to, or in the output."""
+        nodes, last = self._nodes, self._last
+        if nodes.launch.level < Since.SUCCESS_AFTER_START or last.model_printed:
+            return None
+        if any("the model" in each for each in await nodes.ask_all(Search(text=self._text), set[Printer])):
+            return None
+        async for _, old_log in self.old_logs.read_before(inode):
+            return (
+                f"may be a copy: the job had read {old_log}, and no MPI program wrote or printed the text itself. Name"
+                " the file that the model writes in --success-file, or choose a text that the old file lacks, or do"
+                " not read it"
+            )
+        if await self.old_logs.may_be_traced():
+            return (
+                "may be a shell's trace: a script spells it out, tracing is on, and no MPI program wrote or printed"
+                " the text itself. Take out `set -x` or `set -v`"
+            )
+        in_steps = [count for each in last.ended for count in each.programs.values()]
+        if (programs := max(in_steps or await nodes.ask_all(CountPrograms(), int))) > 1:
+            return (
+                f"may be an earlier leg's: one script ran {programs} programs without MPI and without a launcher."
+                " In a batch script, start each with srun. Run tools in --before or --after"
+            )
+        return None
+
+
+async def _search_output(text: str, nodes: Gang, doubts: _Doubts) -> str | None:
     """Returns what is wrong, if the text is not found."""
-    traced = await old_logs.traced()
-    if any(await nodes.ask_all(Search(text=text, traced=traced), set[Printer])):
-        doubt = await _may_be_copied(text, None, nodes, old_logs)
+    if any(await nodes.ask_all(Search(text=text), set[Printer])):
+        doubt = await doubts.about(None)
         return doubt and f"{text!r} in its output {doubt}"
-    if traced and any(await nodes.ask_all(Search(text=text), set[Printer])):
-        return f"{text!r} in its output {_ONLY_TRACED}"
     if any(await nodes.ask_all(SearchBeforeStart(text=text), bool)):
         return f"{text!r} was printed only before {_START}. {_IF_EARLY}"
     return f"{text!r} is not in the job's stdout or stderr, as whole words"
@@ -67,13 +99,20 @@ async def _search_output(text: str, nodes: Gang, old_logs: OldLogs) -> str | Non
 async def _search_last_steps(check: SuccessCheck, last: LastSteps, nodes: Gang) -> str | None:
     """Returns what is wrong, if one of them has not given the text."""
     paths = await _matches(check.file, nodes) if check.file else []
-    silent = {
-        each.place: each.name for each in last.deciding if not (each.has_printed or await _wrote(each, paths, nodes))
-    }
+
+    async def has_given(step: StepWords) -> bool:
+        """With no earlier step whose log it could show, the wrapper round an MPI program may give it too."""
+        if step.has_printed or await _wrote(step, paths, nodes):
+            return True
+        return last.launches == 1 and (step.printed_after_model or await _wrote(step, paths, nodes, IN_A_STEP))
+
+    silent = {each.place: each.name for each in last.deciding if not await has_given(each)}
     if not (silent := silent | last.unended):
         return None
     place, name = max(silent.items())
     remedy = "If that step is not the model, name the model's program in --success-step"
+    if last.launches == 1:
+        remedy = "The script's own words do not count. If the model writes a log, name that in --success-file"
     if place not in {*last.unended, *(each.place for each in last.ended)}:
         return f"its last step with MPI, {name} (number {place}), did not itself give {check.text!r}. {remedy}"
     if len(last.ended) + len(last.unended) == 1:
@@ -98,24 +137,10 @@ async def _search_legs(check: SuccessCheck, last: LastSteps, nodes: Gang) -> str
     return None
 
 
-async def _search_runs(check: SuccessCheck, last: LastSteps, nodes: Gang, old_logs: OldLogs) -> str | None:
-    """The same for the programs without a launcher, unless a step has given the text."""
-    runs = nodes.own.files.counted.runs
-    if len({run.likeness for run in runs}) == len({run.program or run.likeness for run in runs}) == len(runs):
-        return None
-    paths, traced = await _matches(check.file, nodes) if check.file else [], await old_logs.traced()
-    if any([each.has_printed or await _wrote(each, paths, nodes) for each in last.ended]):
-        return None
-    if not (leg := await SerialLegs(nodes, check.text, traced, paths).silent_leg()):
-        return None
-    remedy = "If that is no leg of the model, run it in --after"
-    return f"its last leg, `{leg.command}`, did not give {check.text!r}, as an earlier one had. {remedy}"
-
-
-async def _wrote(step: StepWords, paths: list[Path], nodes: Gang) -> bool:
-    """Whether the step wrote the text to one of these files while it ran alone."""
-    period = (OF_THE_MODEL if step.has_model else IN_A_STEP) + step.place
-    return await was_written(step.text, "", nodes.own.files, paths, range(period, period + 1))
+async def _wrote(step: StepWords, paths: list[Path], nodes: Gang, kind: int = 0) -> bool:
+    """Whether the step wrote the text to one of these files while it ran alone. By default, its model if it has one."""
+    period = (kind or (OF_THE_MODEL if step.has_model else IN_A_STEP)) + step.place
+    return await was_written(step.text, nodes.own.files, paths, range(period, period + 1))
 
 
 async def _matches(pattern: str, nodes: Gang) -> list[Path]:
@@ -124,22 +149,7 @@ async def _matches(pattern: str, nodes: Gang) -> list[Path]:
     return [path.resolve() for path in matches if path.is_file() and nodes.own.context.fence.may_read(bytes(path))]
 
 
-async def _may_be_copied(text: str, inode: Inode | None, nodes: Gang, old_logs: OldLogs) -> str | None:
-    """Says why the text may be an old log's, where the model has not written it to the file itself."""
-    if nodes.launch.level < Since.SUCCESS_AFTER_START or old_logs.model_printed:
-        return None
-    search = Search(text=text, traced=await old_logs.traced())
-    if any("the model" in each for each in await nodes.ask_all(search, set[Printer])):
-        return None
-    async for _, old_log in old_logs.read_before(inode):
-        return (
-            f"may be a copy: the job had read {old_log}, and no MPI program wrote or printed the text itself. Name the"
-            " file that the model writes in --success-file, or choose a text that the old file lacks, or do not read it"
-        )
-    return None
-
-
-async def _search_files(text: str, pattern: str, nodes: Gang, old_logs: OldLogs) -> str | None:
+async def _search_files(text: str, pattern: str, nodes: Gang, doubts: _Doubts) -> str | None:
     """Returns what is wrong, if the text is not found."""
     files, reader = nodes.own.files, nodes.own.context.reader
     if not (paths := await _matches(pattern, nodes)):
@@ -157,7 +167,7 @@ async def _search_files(text: str, pattern: str, nodes: Gang, old_logs: OldLogs)
         is_written |= not old or sum(end - start for start, end in old) < size_bytes
         if not await asyncio.to_thread(_holds, path, old, text):
             continue
-        if not (doubt := await _doubt_about(text, path, old, nodes, old_logs)):
+        if not (doubt := await _doubt_about(text, path, old, nodes, doubts)):
             return None
         problem = f"{text!r} in {pattern} {doubt}"
     if problem:
@@ -167,26 +177,23 @@ async def _search_files(text: str, pattern: str, nodes: Gang, old_logs: OldLogs)
     return f"{text!r} is not in {pattern}, as whole words that the job wrote"
 
 
-async def _doubt_about(text: str, path: Path, old: list[tuple[int, int]], nodes: Gang, old_logs: OldLogs) -> str | None:
+async def _doubt_about(text: str, path: Path, old: list[tuple[int, int]], nodes: Gang, doubts: _Doubts) -> str | None:
     """For a file that holds the text outside the `old` ranges. None if that counts."""
     files = nodes.own.files
     counted, inode = files.counted, files.inode_at(path)
     if nodes.launch.level < Since.SUCCESS_AFTER_START:
-        copied = await copied_ranges(path, os.path.relpath(path, files.cwd.resolve()), inode, old_logs)
+        copied = await copied_ranges(path, os.path.relpath(path, files.cwd.resolve()), inode, doubts.old_logs)
         if not await asyncio.to_thread(_holds, path, old + copied, text):
             return "is only part of a copy of a file that the job had read"
 
     async def is_written_since(period: int) -> bool:
         earlier = counted.earlier_than(period, inode.counted, inode.size) if inode else []
-        traced = await old_logs.traced() if period < OF_THE_MODEL else ""
-        return await asyncio.to_thread(_holds, path, old + earlier, text, traced)
+        return await asyncio.to_thread(_holds, path, old + earlier, text)
 
     if inode and counted.period and await is_written_since(OF_THE_MODEL):
         return None
     if await is_written_since(counted.period):
-        return await _may_be_copied(text, inode, nodes, old_logs)
-    if not await asyncio.to_thread(_holds, path, old, text, await old_logs.traced()):
-        return _ONLY_TRACED
+        return await doubts.about(inode)
     if nodes.launch.spec.before and not await is_written_since(1):
         return "was written only by the `before` step"
     return f"was written only before {_START}. {_IF_EARLY}"
@@ -225,9 +232,9 @@ async def _begins_with(path: Path, sent: File, reader: Reader) -> bool:
     return True
 
 
-def _holds(path: Path, skipped: list[tuple[int, int]], text: str, traced: str = "") -> bool:
+def _holds(path: Path, skipped: list[tuple[int, int]], text: str) -> bool:
     """Whether the file holds the text as whole words, outside the ranges that are `skipped`."""
-    return any(holds_words(stretch, text, traced) for stretch in _stretches(path, skipped))
+    return any(holds_words(stretch, text) for stretch in _stretches(path, skipped))
 
 
 def _stretches(path: Path, skipped: list[tuple[int, int]]) -> Iterator[Iterator[bytes]]:

@@ -1,4 +1,4 @@
-"""In a batch script of several steps, the last step must itself give the success text. This touches nothing.
+"""In a batch script, the last step must itself give the success text. This touches nothing.
 
 Nothing tells a model's failed last leg from a tool that follows the model, so no step is taken for a tool. The user
 can leave steps out, with `SuccessCheck.step`. A last step without MPI may only be showing the logs of the steps before
@@ -6,11 +6,13 @@ it, so if several of those had MPI, then the last of them must give the text too
 with like commands, if an earlier one has.
 """
 
-from collections.abc import Iterable
+import os
+import re
+from collections.abc import Iterable, Sequence
 
 from towline.pilot.node.scripts.stand_ins import DATA_BYTES
-from towline.pilot.node.scripts.step_pipes import MODEL_MARK
-from towline.pilot.node.success.script_runs import likeness_of
+from towline.pilot.node.scripts.step_pipes import MODEL_MARK, PROGRAM_MARK
+from towline.pilot.node.success.programs import counted
 from towline.pilot.node.success.words import holds_words
 from towline.protocol import gang
 from towline.protocol.base import Record
@@ -18,6 +20,18 @@ from towline.protocol.jobs import SuccessCheck
 from towline.protocol.steps import StepRequest
 
 _MOST_KINDS, _LIKENESS_CHARS = 64, 1024
+_RUNS_A_PROGRAM = re.compile(r"((ba|da|k|z|t?c)?sh|python|perl|Rscript|julia|env|time)[\d.]*")
+_OF_CODE = r"\w*sh|i?py(?:nb)?|pl|[Rr]|jl|m|ncl|jar|gp|gnu|plt|x|exe|rb|lua|js|tcl|sql|jnl|gs|pro"
+_DATA_FILE = re.compile(rf"[\w./+-]+(\.(?!(?:{_OF_CODE})$)[A-Za-z]\w*)")
+
+
+def _likeness_of(argv: Sequence[bytes]) -> str:
+    """Equal for legs of one model, whose commands differ only in numbers and in files of the same kind."""
+    words = [word.decode(errors="replace") for word in argv]
+    names = (at for at, word in enumerate(words) if not re.match(r"-|\w+=", word))
+    program = next((at for at in names if not _RUNS_A_PROGRAM.fullmatch(os.path.basename(words[at]))), 0)
+    rest = (found[1] if (found := _DATA_FILE.fullmatch(word)) else word for word in words[program + 1 :])
+    return "\0".join([*words[: program + 1], *(re.sub(r"\d+(\.\d+)?", "0", word) for word in rest)])
 
 
 class StepWords(Record):
@@ -30,6 +44,8 @@ class StepWords(Record):
     has_model: bool = False  # a rank has called MPI_Init
     model_printed: bool = False
     others_printed: bool = False
+    printed_after_model: bool = False  # as a filter behind it may do
+    programs: dict[int, int] = {}  # by process: as in `Stream`
     in_model: set[int] = set()  # the processes whose MPI programs run now
     tails: dict[int, dict[int, bytes]] = {}  # by process and descriptor: its last bytes
 
@@ -43,7 +59,9 @@ class StepWords(Record):
             if number == MODEL_MARK:
                 self._end_lines(process)
                 (self.in_model.add if data else self.in_model.discard)(process)
-                self.has_model = True
+                self.has_model, self.programs[process] = True, -1
+            elif number == PROGRAM_MARK:
+                self.programs[process] = counted(self.programs.get(process, 0), is_first=bool(data))
             elif not self.model_printed:
                 tails = self.tails.setdefault(process, {})
                 data = tails.get(number, b"") + data
@@ -55,6 +73,7 @@ class StepWords(Record):
         for process in list(self.tails):
             self._end_lines(process)
         self.in_model.clear()
+        self.programs = {0: max(self.programs.values(), default=0)}  # only the highest matters now
 
     def _end_lines(self, process: int) -> None:
         for tail in self.tails.pop(process, {}).values():
@@ -64,6 +83,7 @@ class StepWords(Record):
         if holds_words([data], self.text):
             self.model_printed |= process in self.in_model
             self.others_printed |= process not in self.in_model
+            self.printed_after_model |= self.programs.get(process) == -1
 
 
 class LastSteps(Record, omit_defaults=True):
@@ -91,7 +111,7 @@ class LastSteps(Record, omit_defaults=True):
         if check.step and not holds_words([command], check.step):
             return None
         self.ended, self.unended[self.launches] = [], name
-        likeness = likeness_of([word for program in request.programs for word in program.argv])
+        likeness = _likeness_of([word for program in request.programs for word in program.argv])
         likeness *= len(likeness) <= _LIKENESS_CHARS
         return StepWords(text=check.text, name=name, place=self.launches, likeness=likeness)
 

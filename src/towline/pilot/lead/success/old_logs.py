@@ -20,7 +20,6 @@ from towline.pilot.files.owner.puts import put_file_id
 from towline.pilot.files.replica.model import Inode
 from towline.pilot.lead.gang import Gang
 from towline.pilot.lead.success.archives import CannotUnpack, holds_log_with
-from towline.pilot.lead.success.traces import trace_pattern
 from towline.protocol.gang import ListReads, PlaceFiles
 from towline.protocol.levels import Since
 from towline.protocol.software import COPIES, SCRIPT_FILE
@@ -29,6 +28,10 @@ from towline.store.tree import File, read_tree
 from towline.store.tree_content import StoredContent
 
 _BUFFER_BYTES = _SCRIPT_BYTES = 1 << 18
+_STARTS_TRACING = re.compile(
+    r"(\bset|sh|SHELL\}?\"?)( +[-+]\w+( +pipefail)?)* +-[a-zA-Z]*[xvXV]|xtrace|\b(set(opt)?|-o) +(verbose|echo)\b"
+)
+_DIRECTIVE = re.compile(r"(?m)^#TOWLINE\b.*")
 _SOFTWARE = re.compile(rb"/(lib\w*|s?bin|share|etc|include|conda-meta|pkgs)/|\.(so[\d.]*|pyc?)$")
 
 
@@ -108,11 +111,9 @@ async def logs_among(put: PlaceFiles, nodes: Gang) -> dict[int, str]:
 
 
 class OldLogs:
-    def __init__(self, nodes: Gang, text: str, *, model_printed: bool) -> None:
-        self.model_printed = model_printed  # the text, in a last step. Then no copy and no trace matters
+    def __init__(self, nodes: Gang, text: str) -> None:
         self._nodes, self._text, self._reader = nodes, text, nodes.own.context.reader
         self._content = StoredContent([self._reader])
-        self._traced: str | None = None
         self._given: list[Given] | None = None
         self._doubts: dict[Given, str] = {}
 
@@ -125,20 +126,17 @@ class OldLogs:
                 if self._doubts[given]:
                     yield given, self._doubts[given]
 
-    async def traced(self) -> str:
-        """The `trace_pattern` of the scripts that the job has read. Empty once a step's model has printed the text."""
-        launch = self._nodes.launch
-        if launch.level < Since.SUCCESS_AFTER_START or self.model_printed:
-            return ""
-        if self._traced is None:
-            scripts = await asyncio.to_thread(list, filter(None, map(_shell_code, await self._all_given())))
-            if launch.level >= Since.TRACES_OF_MADE_SCRIPTS:
-                scripts += await self._nodes.own.files.made_scripts(_SCRIPT_BYTES)
-                copy = self._nodes.own.context.run_dir / SCRIPT_FILE  # a batch script runs from there, as no input
-                scripts.append(_shell_code(Given(SCRIPT_FILE, lambda: io.FileIO(copy.open(os.O_RDONLY)))))
-            words = [word for program in launch.spec.programs for word in (" ".join(program.argv), *program.argv)]
-            self._traced = await asyncio.to_thread(trace_pattern, self._text, words + scripts, launch.spec.env)
-        return self._traced
+    async def may_be_traced(self) -> bool:
+        """Whether the job's scripts and commands both spell the text out, and turn a shell's trace on."""
+        spec, own = self._nodes.launch.spec, self._nodes.own
+        scripts = await asyncio.to_thread(list, filter(None, map(_shell_code, await self._all_given())))
+        scripts += await own.files.made_scripts(_SCRIPT_BYTES)
+        copy = own.context.run_dir / SCRIPT_FILE  # a batch script runs from there, as no input
+        scripts.append(_shell_code(Given(SCRIPT_FILE, lambda: io.FileIO(copy.open(os.O_RDONLY)))))
+        commands = (" ".join(program.argv) for program in spec.programs)
+        code = _DIRECTIVE.sub("", "\n".join([*scripts, *commands, *spec.env.values()]))
+        spelling = r"""[\s\\"']+""".join(map(re.escape, self._text.split()))
+        return bool(_STARTS_TRACING.search(code) and re.search(spelling, code))
 
     async def _all_given(self) -> list[Given]:
         if self._given is None:

@@ -17,6 +17,7 @@ from towline.pilot.contracts import STDOUT_MODE, Stdio
 from towline.protocol import gang
 
 MODEL_MARK = -1  # in place of a descriptor: the piece is not empty where the model begins, and empty where it has ended
+PROGRAM_MARK = -2  # likewise: a program has started. The piece is not empty if the rank's first process runs it
 _MOST_HELD_BYTES = 256 << 10  # with more, the ranks wait for the launcher
 _MOST_REPLY_BYTES = 8 << 20
 
@@ -76,6 +77,11 @@ class StepPipes:
             self._read(fd)
         self._pieces.append((process, MODEL_MARK, bytes(is_running)))
         self._hold(is_running)
+        self._changes.notify()
+
+    def note_program(self, process: int, *, is_first: bool) -> None:
+        self._pieces.append((process, PROGRAM_MARK, bytes(is_first)))
+        self._hold(is_first)
         self._changes.notify()
 
     def _hold(self, change_bytes: int) -> None:

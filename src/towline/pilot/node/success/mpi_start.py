@@ -2,24 +2,24 @@
 
 A rank is held at the start of MPI_Init until all that was written so far has been set aside. No rank returns from
 MPI_Init before all have entered it, so nothing that the model writes afterwards is set aside. A script is held
-likewise whenever it has waited for a child, since that child may have been the model.
+likewise whenever it has waited for a child, since that child may have been the model. The programs that a rank
+starts are counted, since without MPI nothing tells which of several is the model.
 The socket exists only for a job that has such a check. Its other end is in native/image/model.c.
 """
 
 import asyncio
 import contextlib
+import os
 import socket
 import struct
-from collections.abc import Awaitable, Callable
-
-from msgspec.structs import replace
 
 from towline.host.tasks import Tasks
-from towline.pilot.contracts import NodeContext, Ranks
+from towline.pilot.contracts import NodeContext
 from towline.pilot.files import Workspace
 from towline.pilot.node.output import Output
 from towline.pilot.node.step_table import StepTable
-from towline.pilot.node.success.script_runs import SCRIPT, ScriptRuns
+from towline.pilot.node.success.programs import may_be_a_model
+from towline.protocol.levels import Since
 from towline.protocol.steps import MAIN
 
 _NEWS = struct.Struct("<2i")  # the process and one of the events below. A program's words follow
@@ -30,21 +30,13 @@ _MOST_BYTES = 4096
 class ModelMarks:
     """Close it after the tasks."""
 
-    def __init__(
-        self,
-        context: NodeContext,
-        files: Workspace,
-        steps: StepTable,
-        output: Output,
-        processes: Ranks,
-        tasks: Tasks,
-        await_start: Callable[[int], Awaitable[None]],
-    ) -> None:
-        self._check = context.launch.spec.success
+    def __init__(self, context: NodeContext, files: Workspace, steps: StepTable, output: Output, tasks: Tasks) -> None:
+        self._check, self._counts_programs = (
+            context.launch.spec.success,
+            context.launch.level >= Since.SUCCESS_FROM_STEPS,
+        )
         self._files, self._steps, self.output, self._tasks = files, steps, output, tasks
-        is_serial = context.launch.spec.batch or context.launch.spec.ranks == 1
-        self._runs = ScriptRuns(context, files, output, processes) if is_serial and self._check else None
-        self._await_start, self._loop = await_start, asyncio.get_running_loop()
+        self._loop = asyncio.get_running_loop()
         self._listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
         with (context.run_dir / "mpi-start.sock").address() as path:
             self._listener.bind(path)
@@ -58,8 +50,6 @@ class ModelMarks:
         """A step that the check looks at starts. The first counts as the model's start, with or without MPI."""
         counted = self._files.counted
         counted.running.add(place)
-        counted.has_one_step = not (counted.has_steps or (self._check and self._check.step))
-        counted.runs[:] = [replace(run, is_alone=False) for run in counted.runs if not run.end]
         if not counted.has_steps:
             counted.has_steps = True
             self.output.count_anew(self._steps.by_number[MAIN].step.first_id, is_model=False)
@@ -75,16 +65,17 @@ class ModelMarks:
                 process, event = _NEWS.unpack_from(data)
                 if event != _PROGRAM_BEGINS:
                     await self._mark(process, begins=event == _MODEL_BEGINS)
-                counted = self._files.counted
-                is_followed = not counted.has_steps or (counted.has_one_step and not counted.running)
-                if self._runs and process == SCRIPT and is_followed:
-                    await self._await_start(process)
+                elif self._counts_programs:
                     pid = struct.unpack("3i", caller.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))[0]
-                    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-                        if event == _PROGRAM_BEGINS:
-                            await self._runs.note_start(pid, data[_NEWS.size :].split(b"\0")[:-1])
-                        elif event == _CHILD_HAS_ENDED:
-                            await self._runs.note_childs_end(pid)
+                    with contextlib.suppress(ProcessLookupError):
+                        words = list(map(os.fsdecode, data[_NEWS.size :].split(b"\0")[:-1]))
+                        self._count(process, words, is_first=os.getsid(pid) == pid)
+
+    def _count(self, process: int, words: list[str], *, is_first: bool) -> None:
+        """`is_first`: it is the rank's first process, which leads a session."""
+        each = self._steps.find(process)
+        if each and process in each.processes and may_be_a_model(words):
+            (each.pipes or self.output).note_program(process, is_first=is_first)
 
     async def _mark(self, process: int, *, begins: bool) -> None:
         """A spawned process is left out, since it may start when the model has written its last words."""

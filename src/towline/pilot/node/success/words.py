@@ -1,13 +1,11 @@
 """Finds a text as whole words in a stream of bytes, so that `NORMAL END` is not found in `ABNORMAL END`."""
 
 import re
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 
-_BEFORE_BYTES = 256  # enough for a character and the colour codes after it, or for the start of a traced command
+_BEFORE_BYTES = 256  # enough for a character and the colour codes after it
 _AFTER_BYTES = 4  # the longest character
 _TRAILING_COLOURS = re.compile(rb"(\x1b\[[0-9;]*[mK])+\Z")
-
-Traced = str | Callable[[str], bool]  # a pattern or a test for the start of a line
 
 
 def _is_in_word(character: str) -> bool:
@@ -15,12 +13,7 @@ def _is_in_word(character: str) -> bool:
 
 
 class WordSearch:
-    """The text does not count where `traced` matches what is before it on its line: see
-    pilot/lead/success/traces.py.
-    """
-
-    def __init__(self, text: str, traced: Traced = "") -> None:
-        self._traced = traced
+    def __init__(self, text: str) -> None:
         self._text, self._needle = text, text.encode()
         self._window = b""
         self._next = 0  # where in the window the search goes on
@@ -44,13 +37,9 @@ class WordSearch:
         after = window[end : end + _AFTER_BYTES].decode(errors="replace")
         joined_before = _is_in_word(before[-1:]) and _is_in_word(self._text[:1])
         joined_after = _is_in_word(self._text[-1:]) and _is_in_word(after[:1])
-        return not (joined_before or joined_after or is_traced(self._traced, before.rpartition("\n")[2]))
+        return not (joined_before or joined_after)
 
 
-def is_traced(traced: Traced, line_start: str) -> bool:
-    return traced(line_start) if callable(traced) else bool(traced and re.search(traced, line_start))
-
-
-def holds_words(pieces: Iterable[bytes], text: str, traced: Traced = "") -> bool:
-    search = WordSearch(text, traced)
+def holds_words(pieces: Iterable[bytes], text: str) -> bool:
+    search = WordSearch(text)
     return any(map(search.feed, filter(None, pieces))) or search.feed(b"")
