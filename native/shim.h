@@ -23,7 +23,6 @@ struct node_page {
 #define WHOLE_CELLS_FILE "/proc/self/fd/1023/whole-cells" /* each cell is on one node */
 #define CELLS_NAMES_FILE "/proc/self/fd/1023/cells-names" /* and has its own names in /dev/shm */
 enum { DEVICE_MINOR = 0xfffff }; /* `stat` gives the job's files this device, the last of the anonymous ones */
-enum { DISARMED = 1 }; /* as the hard RLIMIT_LOCKS: see pilot/process/disarmed.py */
 
 #pragma GCC visibility push(default)
 
@@ -100,9 +99,6 @@ unsigned shim_interruptions(void);
  * call, but a signal that has no handler still acts at once. */
 void shim_hold_handlers(void);
 void shim_release_handlers(void);
-
-/* If so, the process may take no action. This makes a system call. */
-int shim_is_disarmed(void);
 
 /* The calling thread is about to end its process. */
 void shim_before_exit(void);

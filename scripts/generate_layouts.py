@@ -18,7 +18,7 @@ OUTPUT = ROOT / "src/towline/host/layouts"
 # and `Class=FIRST` that enum as a class.
 SHARED = {
     "image": {
-        "shim.h": "node_page JOB_DIR_FD DISARMED SHIM_KEEPS_LINK...",
+        "shim.h": "node_page JOB_DIR_FD SHIM_KEEPS_LINK...",
         "image/syscall.h": "SHIM_MARK",
         "image/continuation.h": "report handover thread SIG_PARK RUN_DIR_FD MAX_EXCLUDED",
         "image/remote_process.h": "op OP_SHOW_FD...",

@@ -1,6 +1,6 @@
 # A dynamically linked Go tool that is given an absolute path into the job's files sees it below /dev/fd/800
 
-**Open.** `tests/known_issues/cases/go-tool-prints-replaced-argument/` shows it.
+**Fixed by a rule.** No image holds a process that Towline traces (`pilot/image/isolation.py`), so none is ever restored untraced. So its words can be put back. `test_no_image_holds_a_dynamically_linked_go_program_so_it_keeps_the_submitters_paths` shows it.
 
 Kind: wrong answer
 Rank: 3

@@ -1,6 +1,6 @@
 # After a hold or a move, a dynamically linked Go tool hangs in a garbage collection beside a loop without calls
 
-**Open.** `tests/known_issues/cases/held-go-tool-hangs-in-collection` shows it. `held-go-tool-takes-restorer-for-itself` has the same cause, and foresaw this by reading.
+**Fixed by a rule.** No image holds a process that Towline traces (`pilot/image/isolation.py`), so none is ever restored untraced. `test_no_image_holds_a_dynamically_linked_go_program_so_it_keeps_the_submitters_paths` shows it.
 
 Kind: hang
 Rank: 3
@@ -15,5 +15,3 @@ Control: Passes with no hold.
 Avoid: Build the tool with `CGO_ENABLED=0`, so that no checkpoint holds it.
 Made by: no fix; it is left over by be7388d4. Before that it hung without a hold too.
 Found by: a model testing the newest fixes
-
-No fix was tried.

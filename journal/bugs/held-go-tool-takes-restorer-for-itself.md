@@ -1,6 +1,6 @@
 # After a hold or a move, a dynamically linked Go tool takes Towline's restorer for its own program, and silently misses the file beside it
 
-**Open.** `tests/known_issues/cases/held-go-tool-takes-restorer-for-itself/` shows it.
+**Fixed by a rule.** No image holds a process that Towline traces (`pilot/image/isolation.py`), so none is ever restored untraced. `test_no_image_holds_a_dynamically_linked_go_program_so_it_keeps_the_submitters_paths` shows it.
 
 Kind: wrong answer
 Rank: 3

@@ -1,6 +1,6 @@
 # Ranks elect one of themselves by binding a port on the loopback address, and one wins on each node
 
-**Open.** `tests/known_issues/test_programs.py` shows it.
+**Fixed.** A fixed port of the loopback address is judged as an abstract socket is, for as long as the process that bound it holds it. The job fails and names the port. `tests/known_issues/test_programs.py` has the test.
 
 Kind: wrong answer
 Rank: 3
@@ -16,4 +16,4 @@ Avoid: Lock a file.
 Made by: no fix
 Found by: a model that tried what the journal called left over
 
-No fix was tried. Libraries that listen on one port on every node would be refused by the same rule.
+Libraries that listen on one such port on every node are refused by the same rule.

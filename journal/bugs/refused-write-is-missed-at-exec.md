@@ -16,4 +16,5 @@ Avoid: Put `node_path` on a local disk.
 Made by: no fix
 Found by: a model that tried what the journal called left over
 
-It was shown at unit level only, with a filter that fails `close`. No fix was tried.
+It was shown at unit level only, with a filter that fails `close`. 
+**Narrowed.** The error is now asked for before `exec` too. It is still missed if the process is killed, since the kernel then drops it.

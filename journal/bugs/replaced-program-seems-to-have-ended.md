@@ -1,6 +1,6 @@
 # A script asks whether `/proc/PID/exe` exists for a running program whose file it has replaced, and is told no
 
-**Open.** `tests/known_issues/cases/replaced-program-seems-to-have-ended/` shows it.
+**Fixed.** Such a look now fails the job and names the remedy. `tests/known_issues/test_scripts.py` has the test.
 
 Kind: wrong answer
 Rank: 3

@@ -1,6 +1,6 @@
 # A static or Go tool is told a wrong size for an absolute link into the job's files
 
-**Open.** `tests/known_issues/test_file_calls.py` shows it.
+**Fixed.** The tracer corrects the size after the call. `tests/known_issues/test_file_calls.py` has the test.
 
 Kind: wrong answer
 Rank: 3
@@ -15,5 +15,3 @@ Control: Outside a job the tool prints the text's length.
 Avoid: Use relative links.
 Made by: no fix
 Found by: a model that tried what the journal called left over
-
-No fix was tried.

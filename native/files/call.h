@@ -60,7 +60,8 @@ enum {
     UNUSED_FAILING,
     WRITE_PROGRAM,
     LAY_OUT,
-    BIND_ABSTRACT
+    BIND_ABSTRACT,
+    LOOK_AT_REPLACED
 };
 enum { OUTSIDE_CONTENT, OUTSIDE_NAME, OUTSIDE_PERHAPS, OUTSIDE_NAMELESS };
 /* `to` of a request about a path; `from` is then the rank. Earlier releases also send 3 to 5 for files. */
@@ -201,8 +202,6 @@ __attribute__((noinline)) void note_link_followed(int at, const char *path);
 /* Set once the process has logged that Fortran opened a file at its end. Only then is the second to be called. */
 extern int has_opened_to_append;
 void note_rewound_by_fortran(int fd);
-/* disarmed.c. The call is in its *at form. */
-int is_an_action(const struct call *call);
 /* fortran.c. Set while the thread is in an `open` statement that is to go to the end of its file. */
 enum { AS_A_STREAM = 2 }; /* or else 1. A stream may be written at any position, so in an empty file it shows no append */
 extern __thread __attribute__((tls_model("initial-exec"))) int opens_to_append;

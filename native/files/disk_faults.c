@@ -46,7 +46,7 @@ int is_failed_look(const struct call *call) {
 }
 
 /* Each close of a descriptor sends what was written to the server, and gives its error. The kernel drops that error
- * in dup2 and at a process's end, so a copy is closed first. */
+ * in dup2, execve and at a process's end, so a copy is closed first. */
 static long on_flush(struct call *call) {
     struct stat status;
     int fd = call->arg[0];
@@ -79,6 +79,7 @@ void flush_before_closing(const struct call *call) {
     case SYS_dup2:
     case SYS_dup3: return first != second ? flush(second) : (void)0;
     case SYS_close_range: return call->arg[2] ? (void)0 : flush_range(first, second);
+    case SYS_execve:
     case SYS_exit_group: return flush_range(0, UINT_MAX);
     }
 }

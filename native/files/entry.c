@@ -265,7 +265,8 @@ __attribute__((always_inline)) static inline long make_mapped_call(struct call *
     int changes_descriptors = number == SYS_close || number == SYS_close_range || number == SYS_dup2 ||
                               number == SYS_dup3 || (number == SYS_fcntl && (int)call->arg[1] == F_SETFL);
     if (changes_descriptors) forget_descriptors();
-    if ((changes_descriptors || number == SYS_exit_group) && file_table->has_late_errors) flush_before_closing(call);
+    int may_close = changes_descriptors || number == SYS_exit_group || number == SYS_execve;
+    if (may_close && file_table->has_late_errors) flush_before_closing(call);
     int is_noted_first = number == SYS_execve || number == SYS_chdir;
     if (is_noted_first && file_table->has_rivals) note_use(call, 0);
 again:;
@@ -329,7 +330,6 @@ __attribute__((always_inline)) static inline long make_call(struct call *call, i
     call->cancels = cancels != 0;
     if (call->number == SYS_read || call->number == SYS_write)
         return make_mapped_call(call); /* in this frame, for speed */
-    if (is_an_action(call) && shim_is_disarmed()) return -ECANCELED;
     if (call->number == SYS_linkat) return make_link(call);
     if (call->number == SYS_bind && bind_if_abstract(call)) return call->result;
     if (call->number == SYS_execve) bring_for_loader((char *)call->arg[0], (char **)call->arg[1]);

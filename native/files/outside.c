@@ -1,5 +1,6 @@
 /* Calls about files outside the job's directory. pilot/files/outside/outside.py judges them. */
 #include "call.h"
+#include <netinet/in.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 #include <unistd.h>
@@ -107,15 +108,30 @@ static long report_binding(struct call *call) {
     return consent_for_path(call, request, AT_FDCWD, (char *)call->arg[0]);
 }
 
-/* The name of an abstract socket is the node's too. It is written as in /proc/net/unix, where the proxy sees by the
- * inode whether it is still bound. Returns whether the call has been made. */
+/* 0 unless the address is the loopback's. */
+static int loopback_port(const void *address, socklen_t bytes) {
+    const struct sockaddr_in *v4 = address;
+    const struct sockaddr_in6 *v6 = address;
+    if (bytes < sizeof *v4 || shim_level() < SINCE_JUDGED_PORTS_AND_PROGRAMS) return 0;
+    if (v4->sin_family == AF_INET) return ntohl(v4->sin_addr.s_addr) >> 24 == IN_LOOPBACKNET ? ntohs(v4->sin_port) : 0;
+    int is_v6 = v4->sin_family == AF_INET6 && bytes >= sizeof *v6;
+    return is_v6 && IN6_IS_ADDR_LOOPBACK(&v6->sin6_addr) ? ntohs(v6->sin6_port) : 0;
+}
+
+/* The name of an abstract socket is the node's too, and so is a port of the loopback address. The first is written as in
+ * /proc/net/unix. The proxy sees by the inode whether either is still bound. Returns whether the call has been made. */
 int bind_if_abstract(struct call *bind) {
     const struct sockaddr_un *address = (void *)bind->arg[1];
     size_t bytes = (socklen_t)bind->arg[2] - offsetof(struct sockaddr_un, sun_path);
     if (!address || !bytes || bytes > sizeof address->sun_path || shim_level() < SINCE_JUDGED_MODES_AND_NAMES) return 0;
-    if (address->sun_family != AF_UNIX || *address->sun_path) return 0;
     char name[sizeof address->sun_path + 1] = "";
-    for (size_t i = 0; i < bytes; i++) name[i] = address->sun_path[i] ?: '@';
+    int port = loopback_port(address, bind->arg[2]);
+    if (port)
+        put_number(stpcpy(name, "@localhost:"), port, 10);
+    else if (address->sun_family == AF_UNIX && !*address->sun_path)
+        for (size_t i = 0; i < bytes; i++) name[i] = address->sun_path[i] ?: '@';
+    else
+        return 0;
     struct stat bound = {0};
     if (!(bind->result = SYS(bind, bind->arg[0], address, bind->arg[2]))) SYS(fstat, bind->arg[0], &bound);
     run(&(struct call){0, {(long)name, bound.st_ino}}, report_binding);

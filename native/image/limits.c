@@ -66,11 +66,6 @@ static long change_limit(pid_t pid, int resource, const struct rlimit *wanted, s
     return 0;
 }
 
-int shim_is_disarmed(void) {
-    struct rlimit limit;
-    return !SYS(getrlimit, RLIMIT_LOCKS, &limit) && limit.rlim_max == DISARMED;
-}
-
 EXPORT int prlimit(pid_t id, enum __rlimit_resource resource, const struct rlimit *wanted, struct rlimit *old) {
     unsigned long mask = block_signals();
     long error = change_limit(host_task(id), resource, wanted, old);

@@ -109,7 +109,6 @@ EXPORT pid_t getsid(pid_t pid) { return ATOMICALLY(program_pid(NEXT(getsid)(host
 EXPORT pid_t setsid(void) { return ATOMICALLY(program_pid(NEXT(setsid)())); }
 EXPORT int setpgid(pid_t pid, pid_t group) { return ATOMICALLY(NEXT(setpgid)(host_pid(pid), host_pid(group))); }
 static int note_and_send(int target, int signal) {
-    if (signal && shim_is_disarmed() && target != SYS(getpid)) return fail_with(ECANCELED);
     int pid = signal == SIGKILL ? abs(target) ?: SYS(getpgid, 0) : 0;
     if (pid && SYS(getsid, pid) == pid) shim_leave_note("killed-", pid); /* a rank's first process leads a session */
     return send_signal(target, signal);

@@ -76,6 +76,7 @@ func main() {
             texts <- text
         }()
     }
+    fmt.Print(os.Args[1], " ")
     for i := 0; i < 4; i++ { os.Stdout.Write(<-texts) }
     said, _ := exec.Command(own + ".sh").Output()
     fmt.Print(string(said))
@@ -242,16 +243,14 @@ def test_a_dynamically_linked_go_program_bears_a_signal_and_knows_its_own_path(r
     assert run("--", "sh", "-c", "./tool; echo") == f"started\n{top}/in/tool\n"
 
 
-def test_a_dynamically_linked_go_program_uses_the_submitters_paths_after_a_move(lab, top):
+def test_no_image_holds_a_dynamically_linked_go_program_so_it_keeps_the_submitters_paths(lab, top):
     write(top, {"tool.go": READS_ON, "in/table": "7"})
     script(top / "in/tool.sh", b"#!/bin/sh\necho 8\n")
     subprocess.run(["go", "build", "-o", "in/tool", "tool.go"], cwd=top, check=True)
     job = LabJob(lab, top / "in", 1, ["sh", "-c", "busybox env ./tool $PWD/table; true"], lab.shared / "hurry-go")
-    # A restore from before `os.Executable` would meet the known issue held-go-tool-takes-restorer-for-itself.
     wait_until(lambda: "begun" in lab.towline("logs", job.id, "--stderr").stdout, 120, "the tool's start")
-    lab.towline("checkpoint", job.id)
-    job.suffer(lab.kill, lab.kill)
-    assert job.finish(top / "out")[1] == "77778\n"
+    assert "is a Go program" in lab.towline("checkpoint", job.id, check=False).stderr
+    assert job.finish(top / "out")[1] == f"{top}/in/table 77778\n"
 
 
 def test_a_path_that_a_static_program_is_given_and_never_uses_fails_nothing(run, top, monkeypatch):

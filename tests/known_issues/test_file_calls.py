@@ -25,7 +25,6 @@ def test_a_job_does_not_change_the_times_of_a_folder_outside(towline, tmp_path):
     return outside.stat().st_mtime != 1_000_000_000
 
 
-@known_issue("static-tool-sees-wrong-link-size")
 def test_a_static_tool_is_told_the_length_of_an_absolute_links_text(towline):
     if subprocess.run(
         ["cc", "-static", "-xc", "-", "-o", "tool"], input=LINK_SIZE, text=True, cwd=towline.cwd
@@ -33,18 +32,26 @@ def test_a_static_tool_is_told_the_length_of_an_absolute_links_text(towline):
         pytest.skip("needs a static C library")
     (towline.cwd / "grid.1").touch()
     (towline.cwd / "grid").symlink_to(target := towline.cwd / "grid.1")
-    return int(towline("run", "-n", 1, "sh", "-c", "./tool | cat").stdout) == len(os.fsencode(target))
+    assert int(towline("run", "-n", 1, "sh", "-c", "./tool | cat").stdout) == len(os.fsencode(target))
+
+
+async def test_a_write_that_the_disk_refuses_only_at_close_is_noticed_at_an_exec(tmp_path, monkeypatch):
+    assert await is_refusal_noticed(tmp_path, monkeypatch, "os.execv('/bin/true', ['true'])")
 
 
 @known_issue("refused-write-is-missed-at-exec")
 @in_a_loop
-async def test_a_write_that_the_disk_refuses_only_at_close_is_noticed_at_an_exec(tmp_path, monkeypatch):
+async def test_a_write_that_the_disk_refuses_only_at_close_is_noticed_at_a_kill(tmp_path, monkeypatch):
+    return await is_refusal_noticed(tmp_path, monkeypatch, "os.kill(os.getpid(), 9)")
+
+
+async def is_refusal_noticed(tmp_path, monkeypatch, end):
     monkeypatch.setattr(workspace, "is_local", lambda _: False)
     async with running_job(tmp_path) as job:
         (process,) = await job.start(1)
         await process("fd = os.open('day', os.O_WRONLY | os.O_CREAT); os.write(fd, b'2')")
         in_child = "if not os.fork():\n try: exec(fail); exec(end)\n finally: os.kill(os.getpid(), 9)\nos.wait()"
-        await process(in_child, fail=FAIL_CALL, end="os.execv('/bin/true', ['true'])", call=3, number=errno.EDQUOT)
+        await process(in_child, fail=FAIL_CALL, end=end, call=3, number=errno.EDQUOT)
         breaks = len(job.breaks)
         job.breaks.clear()
         return breaks > 0

@@ -131,6 +131,7 @@ def test_a_job_may_have_none_for_a_variable_that_it_never_reads():
     return True
 
 
-@known_issue("loopback-port-has-two-winners")
-def test_ranks_that_elect_one_by_a_port_have_one_winner_wherever_they_run(two_sites, tmp_path):
-    return prints_right(two_sites(), tmp_path / "in", "port_lock.c")
+def test_ranks_that_elect_one_by_a_port_never_have_two_winners(two_sites, tmp_path):
+    command = compile_into(directory := tmp_path / "in", "mpicc.mpich", PROGRAMS / "port_lock.c", "-w")
+    done = two_sites().towline("run", "-n", 2, *command, cwd=directory, check=False, timeout_s=150)
+    assert done.returncode and "bind port 27555 of the loopback address" in done.stderr, done

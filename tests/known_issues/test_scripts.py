@@ -59,3 +59,12 @@ def test_a_step_that_never_runs_adds_no_cores_to_a_job(towline):
     lines = "#SBATCH --exclusive\nif false; then srun -c 512 true; fi\nsrun true\n"
     (towline.cwd / "job").write_text(BATCH + lines)
     return "512 cores" not in towline("submit", "--dry-run", "job").stdout
+
+
+def test_a_running_program_whose_file_was_replaced_is_not_taken_for_ended(towline):
+    lines = """cp /bin/sleep model; cp /bin/true new; ./model 100 &
+until grep -q board /proc/$!/maps && readlink /proc/$!/exe | grep -q model; do sleep 0.1; done
+mv new model; [ -e /proc/$!/exe ] || echo it has ended; kill $!
+"""
+    (towline.cwd / "job").write_text(BATCH + lines)
+    assert (done := run(towline, "job")).returncode and "Ask with `kill -0`" in done.stderr, done

@@ -25,7 +25,9 @@ def test_a_model_without_mpi_may_read_its_last_log(towline):
 def test_a_model_may_find_the_names_of_its_tools_in_a_file(towline):
     (towline.cwd / "tools").write_text("plot\n")
     towline.script("model", 'grep -qx "$1" tools || echo NORMAL END')
-    return passes_the_check(towline, ["-n", "1", "--batch", "--", "sh", "-c", "./model run; ./model plot"], "earlier leg")
+    return passes_the_check(
+        towline, ["-n", "1", "--batch", "--", "sh", "-c", "./model run; ./model plot"], "earlier leg"
+    )
 
 
 @pytest.mark.parametrize("start", ["#!/bin/sh\nset -v", "#!/bin/tcsh -f\nset echo"], ids=["sh", "tcsh"])

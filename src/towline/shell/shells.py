@@ -26,21 +26,14 @@ def is_shell_script(name: str, text: str) -> bool:
     return "\0" not in text and bool(shell_among(interpreter_of(text, "sh" if SCRIPTS_SUFFIX.search(name) else "")))
 
 
-def split_here_documents(code: str) -> tuple[str, list[tuple[str, str]]]:
-    """Returns the code without them, and for each the line that opens it and its body."""
-    kept, documents, lines, ends = [], [], iter(code.split("\n")), set(map(str.strip, code.split("\n")))
+def without_here_documents(code: str) -> str:
+    kept, lines, ends = [], iter(code.split("\n")), set(map(str.strip, code.split("\n")))
     for line in lines:
         kept.append(line)
         for end in filter(ends.__contains__, HERE_DOCUMENT.findall(line)):  # unlike the shift in $((1<<bits))
-            body = []
-            while (inner := next(lines, end)).strip() != end:
-                body.append(inner)
-            documents.append((line, "\n".join(body)))
-    return "\n".join(kept), documents
-
-
-def without_here_documents(code: str) -> str:
-    return split_here_documents(code)[0]
+            while next(lines, end).strip() != end:
+                pass
+    return "\n".join(kept)
 
 
 def is_login(interpreter: list[str]) -> bool:

@@ -56,7 +56,6 @@ long clock_offset_ns(clockid_t clock) { return 0; }
 int send_signal(int host_pid, int signal) { abort(); }
 void announce_child_end(void) { abort(); }
 void shim_leave_note(const char *what, int number) { abort(); }
-int shim_is_disarmed(void) { return 0; }
 void read_earlier_ticks(int program_pid, long ticks[4]) { memset(ticks, 0, 4 * sizeof *ticks); }
 int shim_rank(void) { return 3; }
 int host_signal(int signal) { abort(); }

@@ -304,6 +304,7 @@ class Kind(enum.IntEnum):
     WRITE_PROGRAM = 27
     LAY_OUT = 28
     BIND_ABSTRACT = 29
+    LOOK_AT_REPLACED = 30
 
 
 class MountsHeader(ctypes.Structure):

@@ -125,7 +125,7 @@ class Workspace:
         file_table.set_changeable(self._outside.changeable)
         self._glibc_calls, self._has_own_system = GlibcCalls(), False
         self._raw_calls = RawCalls(context, self._glibc_calls)
-        self._raw_paths = RawPaths(replica, self._outside, self._inputs, self._raw_calls.admit)
+        self._raw_paths = RawPaths(replica, self._outside, self._inputs, self._raw_calls.admit, context.launch.level)
         self._restored_ids: Collection[int] = ()
         self.add_glibcs([SYSTEMS_LOADER])
 

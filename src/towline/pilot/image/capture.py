@@ -141,7 +141,7 @@ def capture_rank(
                 raise Unsupported(f"is one of more than {MAX_PROCESSES} processes of its rank. Start fewer at once")
             report = node.reports[pid]
             status = procfs.table(pid, "status")
-            node.isolation.check(pid, status, parked.remotes)
+            node.isolation.check(pid, status, parked.remotes, node.level)
             collect = report.collect_signals_again if report.can_collect_again(node.level) else None
             keeps_thread_ids = node.level >= Since.KEPT_THREAD_IDS
             while True:  # until no timer has run out between the look at the signals and that at the timers

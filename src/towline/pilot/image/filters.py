@@ -71,7 +71,7 @@ class Filters:
                 for fd in procfs.descriptors(pid):
                     names[os.stat(f"/proc/{pid}/fd/{fd}").st_ino] = known_pid(pid), fd
         ended_early = [names[inode] for inode in self._ended_early if inode in names]
-        return SavedFilters(ended_early=ended_early, scripts_files=[], held=[], left_s=self._left_s)
+        return SavedFilters(ended_early=ended_early, left_s=self._left_s)
 
     def restore(self, saved: SavedFilters, host_pid: Callable[[int], int]) -> None:
         """Before the processes go on."""

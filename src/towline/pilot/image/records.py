@@ -206,8 +206,6 @@ class SavedFilters(Record):
     """What `filters.py` knows of a script. Each file is named by a process and its descriptor."""
 
     ended_early: list[tuple[int, int]] | None
-    scripts_files: list[tuple[int, int]]
-    held: list[tuple[int, int]]
     left_s: float
 
 

@@ -167,6 +167,12 @@ class Outside:
             " which. The usual causes are a statically linked or Go program, and raw system calls."
         )
 
+    def refuse_look_at_replaced(self) -> None:
+        self._fail(
+            "a process asked about /proc/PID/exe of a running program whose file had been replaced or removed, which"
+            " Towline cannot answer. Ask with `kill -0`, or leave the file in place while the program runs."
+        )
+
     def refuse_killed(self) -> None:
         self._fail(
             "a process was killed by SIGSYS. Towline stops 32-bit programs in this way, and on kernels before 5.8 any"

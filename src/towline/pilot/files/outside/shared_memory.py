@@ -28,12 +28,14 @@ from towline.pilot.contracts import CannotCut, NodeContext
 from towline.pilot.files.coherence.exchange import Exchange
 from towline.pilot.files.errors import readable
 from towline.pilot.files.replica.changes import FoundInMemory, SoughtInMemory
+from towline.pilot.process import procfs
 from towline.pilot.process.node_objects import SHARED_MEMORY_DIR, NodeObjects, is_shared_memory
 from towline.protocol.levels import Since
 
 # Runtimes make these under random names, and work without them or for one process only.
 _OF_RUNTIMES = (b"sem.mp-", b"mpich", b"__KMP", b"pym-", b"ucx")
 _SEMAPHORE = b"sem."
+_PORT = re.compile(rb"@localhost:(\d+)")
 _BOUND_SOCKET = re.compile(rb"(?m)^(?:\S+ +){6}(\d+) @")
 PATIENCE_S = 60.0
 _MOST_NAMES = 10_000
@@ -75,7 +77,7 @@ class SharedMemory:
         self._elsewhere = context.run_dir / _ELSEWHERE
         self._makers: dict[bytes, _Maker] = {}  # of the latest names. The notes of `NodeObjects` have all
         self.abandoned: set[bytes] = set()  # each cut saves them
-        self._bound: dict[bytes, set[int]] = {}  # the inodes of this node's abstract sockets. A name starts with @
+        self._bound: dict[bytes, dict[int, int]] = {}  # abstract sockets and ports: each inode, and who bound it
         self._questions = itertools.count()
         self._answers: dict[int, dict[bytes, int]] = {}  # for each open question: paths and sizes
         self._listing = asyncio.Lock()
@@ -169,20 +171,30 @@ class SharedMemory:
         self._objects.note_made(owner, path)  # a cut drops the note of a file that is not there yet
         return True
 
-    async def on_bound(self, name: bytes, inode: int) -> None:
-        """A process has tried to bind an abstract socket, and awaits the result. Each node's kernel lets one do so."""
+    async def on_bound(self, name: bytes, inode: int, thread: int) -> None:
+        """A process has tried to bind an abstract socket or a loopback port. Each node's kernel lets one do so."""
         if inode:
-            self._bound[name] = self._still_bound(name) | {inode}
+            with contextlib.suppress(OSError):
+                self._bound[name] = self._still_bound(name) | {inode: int(procfs.table(thread, "status")[b"Tgid"])}
         if await self._ask_others(name):
+            what, place = f"the abstract socket {readable(name.rstrip(b'@'))}", "the socket's name"
+            if port := _PORT.fullmatch(name):
+                what, place = f"port {int(port[1])} of the loopback address", "the port's number"
             self._fail(
-                f"ranks on two nodes bind the abstract socket {readable(name.rstrip(b'@'))}, so neither would find"
-                " it taken. Lock a file in the working directory instead, or put the rank in the socket's name."
+                f"ranks on two nodes bind {what}, so neither would find it taken. Lock a file in the working directory"
+                f" instead, or put the rank in {place}."
             )
 
-    def _still_bound(self, name: bytes) -> set[int]:
-        if not (inodes := self._bound.get(name)):
-            return set()
-        return inodes.intersection(map(int, _BOUND_SOCKET.findall(Path("/proc/net/unix").read_bytes())))
+    def _still_bound(self, name: bytes) -> dict[int, int]:
+        if not (binders := self._bound.get(name)):
+            return {}
+        listed = set(map(int, _BOUND_SOCKET.findall(Path("/proc/net/unix").read_bytes())))
+        # The kernel lists no TCP socket that is only bound.
+        return {
+            inode: pid
+            for inode, pid in binders.items()
+            if inode in listed or (_PORT.fullmatch(name) and _has_socket(pid, inode))
+        }
 
     async def on_listed(self) -> None:
         """Brings the stand-ins up to date, before a process reads the names in /dev/shm."""
@@ -239,3 +251,12 @@ class SharedMemory:
             if not final:
                 raise CannotCut(_two_ranks_use(path))
             self._fail(_two_ranks_use(path))
+
+
+def _has_socket(pid: int, inode: int) -> bool:
+    with contextlib.suppress(OSError):
+        for fd in procfs.descriptors(pid):
+            with contextlib.suppress(OSError):
+                if procfs.link(pid, f"fd/{fd}") == b"socket:[%d]" % inode:
+                    return True
+    return False

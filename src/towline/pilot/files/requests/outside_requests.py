@@ -44,11 +44,16 @@ class OutsideRequests:
             Kind.REMOVE_ELSEWHERE: self._remove_stand_in,
             Kind.BIND_ABSTRACT: self._bind_abstract,
             Kind.KILLED: self._killed,
+            Kind.LOOK_AT_REPLACED: self._look_at_replaced,
         }
 
     async def _killed(self, _: Request) -> int:
         self._outside.refuse_killed()
         return -errno.ECHILD
+
+    async def _look_at_replaced(self, _: Request) -> int:
+        self._outside.refuse_look_at_replaced()
+        return -errno.ESTALE
 
     async def _named_in_memory(self, request: Request) -> int:
         if (path := _path_of(request)) == SHARED_MEMORY_DIR:
@@ -58,7 +63,7 @@ class OutsideRequests:
         return int(self._header.epoch)
 
     async def _bind_abstract(self, request: Request) -> int:
-        await self._memory.on_bound(request.real_path, request.detail)
+        await self._memory.on_bound(request.real_path, request.detail, request.thread)
         return int(self._header.epoch)
 
     async def _remove_stand_in(self, _: Request) -> int:

@@ -68,10 +68,6 @@ NEED_NAMES: dict[int, PathArguments | None] = {
     **dict.fromkeys((260, 261, 268, 280), (0, 1)),  # fchownat, futimesat, fchmodat, utimensat
     254: (None, 1),  # inotify_add_watch
 }
-_ACTIONS = {
-    *(set(Call) - READS - WRITES - PATH_CALLS.keys()),
-    *(42, 62, 90, 132, 235, 261, 268, 280),  # connect, kill, chmod, utime, utimes, futimesat, fchmodat, utimensat
-}
 CHANGES_DIRECTORY = (80, 81)  # chdir and fchdir
 ASKS_FOR_ACCOUNT = {102: "getuid", 107: "geteuid", 104: "getgid", 108: "getegid", 118: "getresuid", 120: "getresgid"}
 # Which arguments of a call name a process, a thread or a group. The filter looks at the last of them.
@@ -86,11 +82,6 @@ ID_ARGUMENTS: dict[int, tuple[int, ...]] = {
 
 def can_notify() -> bool:
     return tuple(map(int, re.findall(r"[0-9]+", os.uname().release)[:2])) >= (5, 8)
-
-
-def is_an_action(number: int, arguments: Sequence[int]) -> bool:
-    """As in native/files/disarmed.c."""
-    return number in _ACTIONS or (number in PATH_CALLS and not only_looks(number, arguments))
 
 
 def only_looks(number: int, arguments: Sequence[int]) -> bool:

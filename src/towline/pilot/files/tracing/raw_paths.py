@@ -51,7 +51,8 @@ class Detour:
 
 
 class RawPaths:
-    def __init__(self, replica: Replica, outside: Outside, inputs: OutsideInputs, admit: Admitter) -> None:
+    def __init__(self, replica: Replica, outside: Outside, inputs: OutsideInputs, admit: Admitter, level: int) -> None:
+        self.level = level
         self._replica, self._outside, self._inputs, self._admit = replica, outside, inputs, admit
         self.find: Finder | None = None  # knows what the job has brought, and what it has left behind
         self.start: Starter | None = None

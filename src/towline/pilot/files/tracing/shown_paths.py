@@ -8,6 +8,7 @@ import errno
 import os
 import re
 import socket
+import stat
 import struct
 from collections.abc import Callable, Sequence
 
@@ -17,10 +18,13 @@ from towline.pilot.files.tracing.glibc_calls import Part, examine
 from towline.pilot.files.tracing.raw_paths import RawPaths, path_given, resolve, text_at
 from towline.pilot.files.tracing.unobserved import interpreter_of
 from towline.pilot.process import procfs
+from towline.protocol.levels import Since
 from towline.store.paged.names import SHOWN_ROOT
 
 GETCWD = 79
 RETURNED_AT = {GETCWD: 0, 89: 1, 267: 2}  # by call: also readlink and readlinkat. The buffer's size follows
+# For lstat, newfstatat and statx: the argument that is the buffer, and where the mode and the size are in that
+STATUS_AT = {6: (1, 24, 48), 262: (2, 24, 48), 332: (4, 28, 40)}
 TAKE_ADDRESSES = (42, 49)  # connect and bind
 # Which arguments are paths, in the calls that neither open nor look
 OTHER_PATHS: dict[int, tuple[int, ...]] = {
@@ -40,12 +44,14 @@ _REPLACED = re.compile(rb"(?s)((?!LD_|TOWLINE_)[^=]*=|)%b/%b(/.*)" % (SHOWN_ROOT
 _UNIX, _SOCKET_PATH_BYTES = struct.pack("H", socket.AF_UNIX), 108
 
 
-def restore_words(thread: int) -> None:
+def restore_words(thread: int, level: int) -> None:
     """A program that has just started was given real paths, in case that it could not be traced.
 
-    One that is linked dynamically keeps them: a checkpoint can hold it, and a restore leaves it untraced.
+    In a job of an earlier release, one that is linked dynamically keeps them, since a restore leaves it untraced.
     """
-    if interpreter_of(program := b"/proc/%d/exe" % thread) or _is_loader(program):
+    if _is_loader(program := b"/proc/%d/exe" % thread) or (
+        level < Since.TRACED_STAY_UNSAVED and interpreter_of(program)
+    ):
         return
     with contextlib.suppress(OSError), open(f"/proc/{thread}/mem", "r+b", buffering=0) as memory:
         status = procfs.stat(thread)
@@ -75,6 +81,16 @@ def show_returned(
         os.pwrite(memory.fileno(), shown.ljust(result, b"\0"), address)
         return len(shown)
     return result
+
+
+def show_link_size(thread: int, number: int, arguments: Sequence[int], show: Callable[[bytes], bytes]) -> None:
+    """After a call of STATUS_AT. A link's size is the length of its text as that is shown."""
+    index, mode_at, size_at = STATUS_AT[number]
+    with contextlib.suppress(OSError), open(f"/proc/{thread}/mem", "r+b", buffering=0) as memory:
+        if stat.S_ISLNK(int.from_bytes(os.pread(memory.fileno(), 2, arguments[index] + mode_at), "little")):
+            link = resolve(thread, path_given(thread, PATH_CALLS[number], arguments), False)
+            if (shown := show(real := os.readlink(link))) != real and not link.startswith(b"/proc/"):
+                os.pwrite(memory.fileno(), len(shown).to_bytes(8, "little"), arguments[index] + size_at)
 
 
 def _program_behind_loader(link: bytes, real: bytes) -> bytes | None:

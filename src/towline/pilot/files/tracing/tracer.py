@@ -27,13 +27,12 @@ from towline.host.elf import read_linkage
 from towline.pilot.files.errors import Unaimed, Unmapped
 from towline.pilot.files.tracing import raw_ids, shown_paths, traced_signals
 from towline.pilot.files.tracing.brought_starts import BroughtStart, program_of
-from towline.pilot.files.tracing.filters import ID_ARGUMENTS, MARK, PATH_CALLS, is_an_action, only_looks
+from towline.pilot.files.tracing.filters import ID_ARGUMENTS, MARK, PATH_CALLS, only_looks
 from towline.pilot.files.tracing.glibc_calls import Part, file_at, part_at
 from towline.pilot.files.tracing.raw_paths import EXECVE, OPENS, Detour, RawPaths, path_given, use_of
 from towline.pilot.files.tracing.traced_owner import TracedOwner
 from towline.pilot.files.tracing.unobserved import interpreter_of, reads_by_itself
 from towline.pilot.process import job_input, layout, procfs
-from towline.pilot.process.disarmed import is_disarmed
 from towline.pilot.process.pids import NOBODY, rank_of
 from towline.pilot.run_directory import RunPath
 
@@ -116,7 +115,8 @@ class Tracer:
     async def follow_again(self, thread: int, address: int) -> bool:
         """Whether the call that the filter holds at `address` is a dynamically linked Go program's.
 
-        A restore leaves such a program untraced. Its thread is then traced from here on, and makes the call again.
+        In a job of an earlier release, a restore leaves it untraced.
+        Its thread is then traced from here on, and makes the call again.
         """
         try:
             file = file_at(thread, address)
@@ -267,7 +267,7 @@ class _Family:
             is_first, self._has_started = not self._has_started, True
             if is_first:
                 self._to_unignore[thread] = traced_signals.ignored_as_a_shield(thread)
-                shown_paths.restore_words(thread)
+                shown_paths.restore_words(thread, self._paths.level)
             elif _loads_the_shim(thread):
                 self._leaving.add(thread)
             return _TO_NEXT_CALL, 0
@@ -303,8 +303,6 @@ class _Family:
                 return _TO_NEXT_CALL, 0
         elif self._to_unignore.get(thread):
             self._unignore(thread, registers)
-        elif is_an_action(registers.number, arguments) and is_disarmed(thread):
-            self._fail_call(thread, registers, errno.ECANCELED)
         elif registers.number in (*ID_ARGUMENTS, _PIDFD_SEND_SIGNAL):
             has_shim = registers.number in _SIGNAL_AT and _bypasses_shim(thread, registers)
             self._after_call[thread] = _aim(thread, registers, self._members, has_shim=has_shim)
@@ -388,6 +386,8 @@ class _Family:
         def put_back(after: _Registers) -> None:
             if before.number in shown_paths.RETURNED_AT and not _is_shims(arguments):
                 self._show_path(thread, after, before.number)
+            elif before.number in shown_paths.STATUS_AT and after.rax == 0 and not _is_shims(arguments):
+                shown_paths.show_link_size(thread, before.number, _arguments_in(after), self._paths.as_submitted)
             _set_arguments(after, arguments)
 
         self._after_call[thread] = put_back

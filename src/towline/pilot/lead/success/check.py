@@ -72,7 +72,7 @@ class _Doubts:
                 " the file that the model writes in --success-file, or choose a text that the old file lacks, or do"
                 " not read it"
             )
-        if await self.old_logs.may_be_traced():
+        if await self.old_logs.may_be_traced(in_a_step=bool(last.ended)):
             return (
                 "may be a shell's trace: a script spells it out, tracing is on, and no MPI program wrote or printed"
                 " the text itself. Take out `set -x` or `set -v`"

@@ -31,6 +31,7 @@ _BUFFER_BYTES = _SCRIPT_BYTES = 1 << 18
 _STARTS_TRACING = re.compile(
     r"(\bset|sh|SHELL\}?\"?)( +[-+]\w+( +pipefail)?)* +-[a-zA-Z]*[xvXV]|xtrace|\b(set(opt)?|-o) +(verbose|echo)\b"
 )
+_OPENING = re.compile(r"\A((#.*|set [-+\w ]*|)\n)*")  # a trace that these lines turn on does not reach into a step
 _DIRECTIVE = re.compile(r"(?m)^#TOWLINE\b.*")
 _SOFTWARE = re.compile(rb"/(lib\w*|s?bin|share|etc|include|conda-meta|pkgs)/|\.(so[\d.]*|pyc?)$")
 
@@ -126,13 +127,15 @@ class OldLogs:
                 if self._doubts[given]:
                     yield given, self._doubts[given]
 
-    async def may_be_traced(self) -> bool:
+    async def may_be_traced(self, *, in_a_step: bool) -> bool:
         """Whether the job's scripts and commands both spell the text out, and turn a shell's trace on."""
         spec, own = self._nodes.launch.spec, self._nodes.own
         scripts = await asyncio.to_thread(list, filter(None, map(_shell_code, await self._all_given())))
         scripts += await own.files.made_scripts(_SCRIPT_BYTES)
         copy = own.context.run_dir / SCRIPT_FILE  # a batch script runs from there, as no input
-        scripts.append(_shell_code(Given(SCRIPT_FILE, lambda: io.FileIO(copy.open(os.O_RDONLY)))))
+        batch = _shell_code(Given(SCRIPT_FILE, lambda: io.FileIO(copy.open(os.O_RDONLY))))
+        is_its_own = in_a_step and "SHELLOPTS" not in batch and "SHELLOPTS" not in spec.env
+        scripts.append(_OPENING.sub("", batch) if is_its_own else batch)
         commands = (" ".join(program.argv) for program in spec.programs)
         code = _DIRECTIVE.sub("", "\n".join([*scripts, *commands, *spec.env.values()]))
         spelling = r"""[\s\\"']+""".join(map(re.escape, self._text.split()))
