@@ -1,6 +1,6 @@
 # A job runs again after a restore, and a job that follows it silently reads rows that only its lost run added to a shared table
 
-**Open.** `tests/known_issues/cases/follower-reads-rows-of-lost-run/` shows it.
+**Fixed by a refusal.** The submission lists the shared files that the job has added to, and the follower fails if the run that counts has no write of one. Any change of the file by its user ends the doubt, even one that leaves the rows. `tests/client/test_marks.py` has the test.
 
 Kind: wrong answer
 Rank: 3
@@ -16,4 +16,4 @@ Avoid: After a restore, check the shared tables of each job that ran again.
 Made by: no fix
 Found by: a model that fixed [the files that a lost run has made](follower-gets-lost-runs-files-after-restore.md)
 
-**Options.** Neither was built. Cutting the rows out needs their place in a file that the user may have edited since. Failing the follower until the job is fetched again would seldom help, since the stand-ins fetch it at once and the rows stay.
+**Other options.** Cutting the rows out needs their place in a file that the user may have edited since. Failing the follower until the job is fetched again would seldom help, since the stand-ins fetch it at once and the rows stay.

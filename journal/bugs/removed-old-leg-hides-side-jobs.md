@@ -1,6 +1,6 @@
 # A leg from before the upgrade is removed, and its chain's later legs silently lack the files of the side jobs before that leg
 
-**Open.** `tests/known_issues/cases/removed-old-leg-hides-side-jobs/` shows it.
+**Fixed by a refusal.** The next leg fails and names the removed one, if a completed side job of an earlier leg from the same directory exists. That also stops the second chain in the table below, and rarely another chain from that directory. `tests/upgrade/test_half_done_chains.py` shows it with `leg2` removed.
 
 Kind: wrong answer
 Rank: 3

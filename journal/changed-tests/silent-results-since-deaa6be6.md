@@ -16,3 +16,10 @@
 | `store/test_removal_times.py` | The model of a poll that dates a file by the poll has gone. | A poll no longer does. `end_to_end/test_forwards.py` checks the same with the real fetch. |
 | `pilot/test_step_ends.py`, `image/test_background.py` | A program behind `tail -f` that buffers is no longer expected to write its lines, unless it is a text filter. It must now print nothing at its end, as well as change nothing. | It is killed with the `tail`, and no longer disarmed. |
 | `end_to_end/test_followers.py` | A follower without `--writes` fails even if its script names no changed path. | It may build the path. |
+| `end_to_end/test_stale_names.py` | Members copy `*.nc` to a folder that they do not list. | A script's pattern counts in every folder that its shell lists, so another member's file there now fails the job. |
+| `end_to_end/test_fetching_chains.py`, `test_order_of_polls.py`, `test_chains_run_again.py` | A leg that has a completed follower is no longer fetched to the submitted directory, or that is expected to be refused. | The directory only moves forwards. |
+| `programs/test_profile_trials.py` | A variable that a profile's program may read is no longer looked for in that program. | Any may be read. |
+| `pilot/test_traces.py` | Deleted | A trace is no longer told from other lines. Any that may hold the text fails the check. |
+| `pilot/test_success_after_mpi_init.py` | Eight tests of legs without a launcher gave way to three of the rule. A script with a step no longer passes on its own words. | Such legs are no longer compared. |
+| `cli/test_success_files.py` | `set -x` opens the script, and the failure has other words. | Later in a script it may reach into a step. |
+| `end_to_end/test_left_behind.py` | A dynamically linked Go program is no longer moved. Its cut must be refused. | No image holds it. |

@@ -46,7 +46,7 @@ int makes_own_calls(int fd);
 long execute_with_real_paths(struct call *call, long (*make)(struct call *));
 /* Whether the process, by this node's id, runs another file than the one at `real`. A walk then gives -ESTALE. */
 int is_replaced_program(int pid, const char *real);
-void say_program_was_replaced(long call_number);
+void say_program_was_replaced(long call_number, const char *given);
 /* Before an execve: see loader.c. */
 __attribute__((noinline)) void bring_for_loader(const char *path, char **arguments);
 

@@ -172,7 +172,7 @@ __attribute__((noinline)) static long map_arguments(struct call *call, long (*ma
         return execute_with_real_paths(call, make);
     long result = error ?: make(call);
     if (is_fetched) shim_leave();
-    if (error == -ESTALE) say_program_was_replaced(call->number);
+    if (error == -ESTALE) say_program_was_replaced(call->number, given);
     if (result == -EINVAL && call->number == SYS_unlinkat && call->arg[2] == AT_REMOVEDIR && !ends_in_dot(given))
         return -EBUSY; /* the walk has added a dot, as the directory must stay */
     return result;

@@ -37,12 +37,13 @@ int is_replaced_program(int pid, const char *real) {
 
 static long report_look(struct call *call) { return need(call, (struct request){LOOK_AT_REPLACED}); }
 
-/* Through the C library, since stderr may be one of the job's files. A failed look would pass for the program's end. */
-void say_program_was_replaced(long number) {
+/* Through the C library, since stderr may be one of the job's files. A failed look would pass for another's end. */
+void say_program_was_replaced(long number, const char *given) {
     static const char reason[] = "towline: a program's /proc/PID/exe was used after its file was replaced or removed. "
                                  "Leave the file in place while it runs\n";
     (void)!write(STDERR_FILENO, reason, strlen(reason));
     int is_look = number == SYS_newfstatat || number == SYS_statx || number == SYS_access || number == SYS_faccessat ||
                   number == SYS_faccessat2;
-    if (is_look && shim_level() >= SINCE_JUDGED_PORTS_AND_PROGRAMS) run(&(struct call){0}, report_look);
+    if (is_look && strcmp(given, "/proc/self/exe") && shim_level() >= SINCE_JUDGED_PORTS_AND_PROGRAMS)
+        run(&(struct call){0}, report_look);
 }

@@ -11,7 +11,13 @@ from towline.chains.tree_follow import Merge
 from towline.chains.tree_history import Run, Tracked
 from towline.client.fetching.destination import Fetch, Part, write_job
 from towline.client.fetching.following import Chain
-from towline.client.fetching.receipts import left_by_checkpoints, received_by, received_throughout, write_receipts
+from towline.client.fetching.receipts import (
+    left_by_checkpoints,
+    received_by,
+    received_throughout,
+    with_lost_rows,
+    write_receipts,
+)
 from towline.client.needs import Needs
 from towline.protocol.base import Refusal
 from towline.protocol.jobs import JobSpec, JobStatus, Program, Stored
@@ -275,6 +281,7 @@ async def followers_sizes(job, had):
     """Of the files that a job gets which follows this one, and is submitted now."""
     tree = await read_tree(job.store, await TreeUploader(job.store).put_directory(job.directory))
     tree.from_checkpoints = left_by_checkpoints([bytes(job.directory)], "", {had.directory: had})
+    tree.with_lost_rows = with_lost_rows([bytes(job.directory)], "", {had.directory: had})
     own, run = Tracked(tree, 2**62, [had]), Run(1, 1, 2**61)
     for one, other in Merge(own, Tracked.after(run, job.inputs, job.versions[-1]), run).run():
         assert one.extents != other.extents  # the loop answers that they differ
@@ -310,6 +317,22 @@ async def test_a_follower_gets_what_only_a_lost_run_has_removed(top, fetches_aga
     if fetches_again:
         await fetch(job, status=status_of(job, ended_at=3.0), mirrors=True, replays=True)
     assert await followers_sizes(job, received(job, ended_at=3.0)) == {b"edited": 5, b"obs": None, b"obs/a": 2}
+
+
+@pytest.mark.parametrize("fetches_again", [False, True])
+async def test_a_follower_never_reads_rows_that_only_a_lost_run_has_added(top, fetches_again):
+    job = await played(top, "echo head >table", "true", "echo lost >>table", appended="table")
+    write_receipts([("1", job.directory)])
+    shell(job.directory, "echo mine >>table")
+    await fetch(job, status=status_of(job, ended_at=2.0))
+    assert files_in(job.directory) == {"table": "head mine lost"}
+    job.versions.pop()
+    if fetches_again:
+        await fetch(job, status=status_of(job, ended_at=3.0))
+    with pytest.raises(Refusal, match="table may hold lines from a run of job 1"):
+        await followers_sizes(job, received(job, ended_at=3.0))
+    shell(job.directory, "sed -i /lost/d table; touch -d '+1 minute' table")
+    assert await followers_sizes(job, received(job, ended_at=3.0)) == {b"table": 10}
 
 
 async def test_a_follower_gets_what_only_a_checkpoint_has_lacked(top):

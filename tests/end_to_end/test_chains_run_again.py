@@ -113,6 +113,7 @@ def test_a_follower_of_a_branch_and_then_its_parent_gets_each_line_once(me, tmp_
     scripts(me, analysis=f"#SBATCH -d afterok:{parent}:{branch}\nsort table")
     me("wait", analysis := me("submit", "analysis").stdout.strip())
     assert printed(me, analysis) == ["control", "perturbed", "spinup"]
+    me("remove", analysis)
     me("fetch", parent, ".")  # the branch must not replace its lines then either
     assert "which of those lines yours has" in me("wait", me("submit", "analysis").stdout.strip(), status=1).stderr
 
@@ -144,7 +145,7 @@ def test_the_side_job_of_a_rerun_replaces_that_of_the_first_try(me, tmp_path, op
     began(me, one := int(me("submit", "--env", f"TOWLINE_WRITABLE={flags}", "one").stdout))
     (flags / "go").touch(), me("wait", one, status=1), me("wait", one + 1), (flags / "mended").touch()
     me("rerun", *options, one), me("wait", one + 2), me("wait", one + 3)
-    for job in (one, one + 1, one + 3):
+    for job in (one + 1, one + 3):
         me("fetch", job, ".")
     assert [path.read_text().split() for path in me.cwd.glob("table*")] == [["head", "a", "b", "mean"]]
 

@@ -14,6 +14,7 @@ from tests.support.command import TOWLINE, shared_home  # noqa: F401
 from tests.support.lab import wait_until
 from towline.client import Client
 from towline.client.chains import descendants
+from towline.protocol.base import Refusal
 
 HEAD = "#!/bin/bash\n#SBATCH -n 1 -o /dev/null\n"
 
@@ -49,12 +50,13 @@ def test_legs_that_are_fetched_at_random_leave_each_line_once(me, tmp_path, seed
     ids = chain_from(me, "1.sh")
     with Client(me.home) as client, pytest.MonkeyPatch.context() as patch:
         patch.setenv("XDG_STATE_HOME", me.env["XDG_STATE_HOME"])
-        for job in sorted(rng.sample(ids, seed % 4), key=int):
-            client.fetch(job, me.cwd, include=rng.choice([[], ["table"], ["a", "b"]]))
+        for _ in range(seed % 4):
+            client.fetch(ids[-1], me.cwd, include=rng.choice([[], ["table"], ["a", "b"]]))
         client.update_inputs(ids[-1], me.cwd)
         assert files_in(me.cwd) == files_in(plain)
-        for job in rng.sample(ids, len(ids)):
-            client.fetch(job, me.cwd, include=["table"])
+        client.fetch(ids[-1], me.cwd, include=["table"])
+        with pytest.raises(Refusal, match="only moves forwards"):
+            client.fetch(rng.choice(ids[:-1]), me.cwd, include=["table"])
     assert files_in(me.cwd) == files_in(plain)
 
 

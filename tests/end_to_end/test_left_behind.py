@@ -248,8 +248,7 @@ def test_no_image_holds_a_dynamically_linked_go_program_so_it_keeps_the_submitte
     script(top / "in/tool.sh", b"#!/bin/sh\necho 8\n")
     subprocess.run(["go", "build", "-o", "in/tool", "tool.go"], cwd=top, check=True)
     job = LabJob(lab, top / "in", 1, ["sh", "-c", "busybox env ./tool $PWD/table; true"], lab.shared / "hurry-go")
-    wait_until(lambda: "begun" in lab.towline("logs", job.id, "--stderr").stdout, 120, "the tool's start")
-    assert "is a Go program" in lab.towline("checkpoint", job.id, check=False).stderr
+    wait_until(lambda: "is a Go program" in lab.towline("history", job.id).stdout, 120, "a refused cut")
     assert job.finish(top / "out")[1] == f"{top}/in/table 77778\n"
 
 

@@ -146,7 +146,7 @@ def test_members_that_list_for_their_own_files_pass(jobs):
         f"#!/bin/sh\n{GATE}\n"
         'echo a >m1/${SLURM_ARRAY_TASK_ID}_a.nc; find m1 -name "${SLURM_ARRAY_TASK_ID}_*.nc"\n'
         'find . -name "core.*" -delete; work=$(mktemp -d); cp *.nml $work; cd $work\n'
-        "echo a >result_$SLURM_ARRAY_TASK_ID.nc; cp *.nc $SLURM_SUBMIT_DIR\n"
+        "echo a >result_$SLURM_ARRAY_TASK_ID.nc; cp *.nc $SLURM_SUBMIT_DIR/m2\n"
         "cd $SLURM_SUBMIT_DIR; exec >run_$SLURM_ARRAY_TASK_ID.log; ls -lh m1\n"
     )
     (jobs.towline.cwd / "member").write_text(script), (jobs.towline.cwd / "case.nml").touch()

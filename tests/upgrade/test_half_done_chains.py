@@ -72,9 +72,11 @@ sbatch -Q -J leg$(($1 + 1)) leg $(($1 + 1))
 """
 
 
-@pytest.mark.parametrize("removed", ["side1", "leg1"])
+@pytest.mark.parametrize("removed", ["side1", "leg1", "leg2"])
 @pytest.mark.parametrize("commit", ["1d6c495b", "deaa6be6"])
-def test_later_jobs_get_the_side_jobs_and_lack_the_checkpoints_from_before_the_upgrade(old, new, hurry, removed):
+def test_later_jobs_get_the_side_jobs_and_lack_the_checkpoints_from_before_the_upgrade(
+    old, new, hurry, commit, removed
+):
     def states():
         return {each["name"]: each["state"] for each in json.loads(old("status", "--json").stdout)}
 
@@ -103,6 +105,9 @@ def test_later_jobs_get_the_side_jobs_and_lack_the_checkpoints_from_before_the_u
         hurry.touch()
         new("release", third)
         new("wait", third)
+        if (commit, removed) == ("1d6c495b", "leg2"):  # only that leg's record told whether it had got side1's files
+            assert "from before the upgrade, has been removed" in new("wait", "leg4", status=1).stderr
+            return
         new("submit", "look")
         for job in ("leg4", "look"):
             new("wait", job)

@@ -131,6 +131,7 @@ class Merge:
     def run(self) -> Comparing[None]:
         """Raises Refusal, with a reason for the job to fail."""
         own, other = self._own, self._other
+        self._refuse_lost_rows()
         self._remove_forgotten()
         gone = {path for path in other.history if not other.at(path)}
         for path in [*sorted(gone, reverse=True), *sorted(other.history.keys() - gone)]:
@@ -508,6 +509,16 @@ class Merge:
             has_place = parent == own.files.directory or isinstance(own.files.entries.get(parent), Directory)
             if has_place and path not in own.files.entries and (there := other.at(path)):
                 own.files.put(path, there)
+
+    def _refuse_lost_rows(self) -> None:
+        """No later rule looks at a file that the run which counts has not written."""
+        own, other = self._own, self._other
+        for path, job in own.with_lost_rows.items() if not own.is_result else ():
+            if job in other.had and path not in other.history and path not in own.history and other.files.travels(path):
+                raise Refusal(
+                    f"{self._shown(path)} may hold lines from a run of job {job} that a restore has undone. Take them"
+                    " out, or `touch` the file if they are to stay, and submit this job again"
+                )
 
     def _remove_forgotten(self) -> None:
         """Deals with the files that may be left from a job whose successor's removal the other has forgotten."""

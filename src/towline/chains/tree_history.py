@@ -70,7 +70,7 @@ class Tracked:
         self.elsewhere = {entry.path: entry for entry in inputs.elsewhere}
         filled = set(inputs.supplied).difference(inputs.given)
         self.filled = {path for at, path in enumerate(self.files.entries) if at in filled}  # from templates
-        self.from_checkpoints = inputs.from_checkpoints
+        self.from_checkpoints, self.with_lost_rows = inputs.from_checkpoints, inputs.with_lost_rows
         self.removed_since_fetch = inputs.removed_since_fetch
         self.latest_ns = inputs.latest_ns
         self.is_result = False  # of a job, which has therefore read those templates

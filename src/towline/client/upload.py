@@ -19,6 +19,7 @@ from towline.client.fetching.receipts import (
     left_by_checkpoints,
     received_by,
     received_throughout,
+    with_lost_rows,
     write_receipts,
 )
 from towline.client.fetching.record import (
@@ -103,6 +104,7 @@ class Submission:
             tops, deployment = [scan.paths.directory, *scan.paths.written], deployment_of(session.network.home)
             marked = await asyncio.to_thread(left_by_checkpoints, tops, deployment, self._received)
             scan.from_checkpoints = dict(sorted((await self._left_by_unmarked_checkpoints(tops) | marked).items()))
+            scan.with_lost_rows = await asyncio.to_thread(with_lost_rows, tops, deployment, self._received)
             scan.removed_since_fetch = await asyncio.to_thread(removed_since_fetch, {*tops, *self._received})
         return scans, bool(known)
 

@@ -187,6 +187,8 @@ class Tree(msgspec.Struct):
     sights: Sights | None = None
     # In submitted inputs only: the absolute paths that are, or are gone, as a job's checkpoint or lost run left them.
     from_checkpoints: dict[bytes, int] = {}
+    # Likewise: the shared files that a job has added to, which has since run again after a restore.
+    with_lost_rows: dict[bytes, int] = {}
     # Likewise: what an earlier release has fetched, and is gone since. Each has its time and size, or -1 for a link.
     removed_since_fetch: dict[bytes, tuple[int, int]] = {}
     # In a put only: for an entry that is a link at its user's, or has hard links, the real paths of that file there.

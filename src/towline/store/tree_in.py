@@ -321,7 +321,7 @@ class TreeUploader:
             await self._put_again(scan, [source for source in scan.sources if source.version in changed])
         supplied = [index for index, entry in enumerate(scan.entries) if entry.path in filled] if filled else []
         tree = Tree(scan.entries, scanned.paths, supplied, from_checkpoints=scanned.from_checkpoints)
-        tree.removed_since_fetch = scanned.removed_since_fetch
+        tree.removed_since_fetch, tree.with_lost_rows = scanned.removed_since_fetch, scanned.with_lost_rows
         return await put_tree(self._writer, tree)
 
     async def put_files(

@@ -31,6 +31,7 @@ class Scanned:
     paths: SubmitterPaths
     inside: dict[bytes, Found]  # by real path, parents first
     outside: dict[bytes, Found]  # in no order: the targets, all that they hold, and the links on the way
+    with_lost_rows: dict[bytes, int] = field(default_factory=dict)  # as in `Tree`
     from_checkpoints: dict[bytes, int] = field(default_factory=dict)  # as in `Tree`
     removed_since_fetch: dict[bytes, tuple[int, int]] = field(default_factory=dict)  # likewise
 

@@ -40,6 +40,7 @@ from towline.protocol.base import JobId
 from towline.protocol.jobs import JobStatus
 from towline.protocol.queue_job import Received
 from towline.store.api import StoreError
+from towline.store.times import mtime_of
 from towline.store.tree import Directory, File, Symlink, is_within, parents_of
 from towline.store.tree_scan import STAMP_NAME
 
@@ -272,6 +273,22 @@ def left_by_checkpoints(
         marked = marks.from_checkpoints | _left_by_lost_runs(directory, deployment, marks, lost_runs)
         left |= {real: job for real, (job, entry) in marked.items() if _is_untouched(real, entry)}
     return dict(sorted(left.items()))
+
+
+def with_lost_rows(
+    directories: Iterable[bytes], deployment: str, received: Mapping[bytes, Received]
+) -> dict[bytes, int]:
+    """As in `Tree`. A file that its user has changed since its last fetch is taken to have been checked."""
+    files = dict[bytes, int]()
+    for directory in directories:
+        lost_runs = ids_in(received[directory].lost_runs if directory in received else ())
+        if jobs := sorted(lost_runs | _marks_in(directory, deployment, ()).ran_again):
+            added, written = _load(directory).jobs, written_by_runs(directory) | load_record(directory).written
+            for job, real in ((id, each) for id in jobs for each in added.get(f"{deployment}{id}", ())):
+                with contextlib.suppress(OSError):
+                    if (last := written.get(real)) and last.is_merged and mtime_of(os.lstat(real)) == last.mtime_ns:
+                        files[real] = job
+    return dict(sorted(files.items()))
 
 
 def _is_untouched(real: bytes, entry: Directory | File | Symlink | None) -> bool:

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from towline.chains.tree_history import Run
 from towline.protocol.base import Digest, JobId, Refusal
 from towline.protocol.delivery import Round, Target
-from towline.protocol.jobs import DatasetUse, InputFrom, JobSpec, JobStatus, Stored
+from towline.protocol.jobs import DatasetUse, InputFrom, JobStatus, Stored
 from towline.protocol.orders import Order
 from towline.protocol.queue_job import Received
 from towline.protocol.site import ReleasePilot, RequestPilot
@@ -130,8 +130,6 @@ class GatherInputs:
     submission: str = ""
     submitted_ns: int = 0
     received: Sequence[Received] = ()
-    spec: JobSpec | None = None  # this and the next show which paths its script names
-    bundle: Stored | None = None
 
 
 @dataclass(slots=True)

@@ -269,6 +269,9 @@ class Dependencies:
         if givers.awaited:
             waiting.obstacle = waits.AwaitsJobs(_jobs(givers.awaited), may_fail=True)
             return
+        if givers.problem:
+            context.apply(job, CannotRun(stops.InputsRefused(givers.problem)))
+            return
         for name, followed in givers.ended.items():
             if (removed := context.tables.removed_side_jobs.get(name)) and removed.is_given_up:
                 context.apply(job, CannotRun(stops.InputsRefused(_GIVEN_UP.format(name))))

@@ -40,6 +40,7 @@ class Givers:
     awaited: list[JobId] = field(default_factory=list)  # the job does not name them, but cannot start before they end
     beside: list[int] = field(default_factory=list)  # the side jobs that have yet to end
     failed_beside: list[int] = field(default_factory=list)  # and those that a rerun may yet mend
+    problem: str = ""  # why it cannot be told whose changes the job should get
 
 
 def _spec_of(context: Context, name: JobId) -> JobSpec:
@@ -110,6 +111,7 @@ def givers_of(context: Context, replication: Replication, job: Job, spec: JobSpe
         givers.failed_beside += [int(other.id)] * _has_failed(other)
         if not (is_had or _spec_of(context, other.id).waits):
             ended.append(_followed(context, replication, other, spec, is_named=False))
+    givers.problem = _why_chain_is_broken(context, spec.queue.submitter)
     ended.sort(key=lambda each: (each.run.ended_ns, each.run.job))
     givers.ended = {str(each.run.job): each for each in ended}
     return givers
@@ -157,6 +159,24 @@ def earlier_releases_legs(context: Context, job: Job) -> Iterator[tuple[JobId, J
         if (leg := jobs.get(queue.submitter)) is None:
             return
         job = leg
+
+
+def _why_chain_is_broken(context: Context, submitter: JobId) -> str:
+    """Any completed side job from before a removed leg of an earlier release may be the same chain's."""
+    jobs, specs = context.tables.jobs, context.tables.specs
+    caller = jobs.get(submitter)
+    legs = [leg for leg, _ in earlier_releases_legs(context, caller)] if caller else []
+    if not caller or not legs or (removed := legs[-1]) in jobs:
+        return ""
+    for other in (each for each in jobs.values() if each.user == caller.user and each.outcome == "completed"):
+        parent, is_here = submitter_of(context, other.id), specs[other.id].input_path == specs[submitter].input_path
+        if parent and int(parent) < int(removed) and is_here and not (other.calls_taken or other.counted_calls):
+            return (
+                f"its chain's leg {removed}, from before the upgrade, has been removed, so nothing shows whether it"
+                f" should get the changes of job {other.id}. Fetch the side jobs and job {submitter}, and submit this"
+                " leg yourself"
+            )
+    return ""
 
 
 def newest_tries(context: Context, names: list[JobId]) -> list[Job]:
