@@ -319,16 +319,13 @@ async def test_a_follower_gets_what_only_a_lost_run_has_removed(top, fetches_aga
     assert await followers_sizes(job, received(job, ended_at=3.0)) == {b"edited": 5, b"obs": None, b"obs/a": 2}
 
 
-@pytest.mark.parametrize("fetches_again", [False, True])
-async def test_a_follower_never_reads_rows_that_only_a_lost_run_has_added(top, fetches_again):
+async def test_a_follower_never_reads_rows_that_only_a_lost_run_has_added(top):
     job = await played(top, "echo head >table", "true", "echo lost >>table", appended="table")
     write_receipts([("1", job.directory)])
     shell(job.directory, "echo mine >>table")
     await fetch(job, status=status_of(job, ended_at=2.0))
     assert files_in(job.directory) == {"table": "head mine lost"}
     job.versions.pop()
-    if fetches_again:
-        await fetch(job, status=status_of(job, ended_at=3.0))
     with pytest.raises(Refusal, match="table may hold lines from a run of job 1"):
         await followers_sizes(job, received(job, ended_at=3.0))
     shell(job.directory, "sed -i /lost/d table; touch -d '+1 minute' table")

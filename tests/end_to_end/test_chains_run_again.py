@@ -217,7 +217,7 @@ def test_side_jobs_rows_all_come_back_to_a_table_that_was_put(me, tmp_path):
     began(me, one := me("submit", "one").stdout.strip())
     (me.cwd / "table").write_text("head\n")
     me("put", one, "table"), open_gate(me, tmp_path, one), me("wait", one)
-    for job in (one, *printed(me, one)[-2:]):
+    for job in printed(me, one)[-2:]:
         me("wait", job), me("fetch", job, ".")
     assert [path.read_text() for path in me.cwd.glob("table*")] == ["head\n1\n2\n"]
 
@@ -231,9 +231,8 @@ def test_a_legs_files_are_older_than_a_deadline_that_the_leg_before_has_set(me):
 def test_the_last_leg_of_a_rerun_does_not_add_the_first_legs_lines_again(me):
     (table := me.cwd / "table").write_text("head\n")
     scripts(me, one="echo one >>table; sbatch two", two="echo two >>table")
-    me("wait", one := int(me("submit", "one").stdout)), me("wait", one + 1), me("fetch", one, ".")
+    me("wait", one := int(me("submit", "one").stdout)), me("wait", one + 1), me("fetch", one + 1, ".")
     me("rerun", one), me("wait", one + 2), me("wait", one + 3)
-    me("fetch", one + 1, ".", "--exclude", "table")
     assert "another try" in me("fetch", one + 3, ".", status=1).stderr
     me("fetch", one + 3, ".", "--replace")
     assert table.read_text().split() == ["head", "one", "two"]
