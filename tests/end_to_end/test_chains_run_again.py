@@ -212,13 +212,15 @@ def test_singleton_lets_the_jobs_of_members_with_templates_take_turns(me, tmp_pa
 
 
 def test_side_jobs_rows_all_come_back_to_a_table_that_was_put(me, tmp_path):
-    scripts(me, one=f"echo began; {WAIT}; sbatch --parsable post 1; sbatch --parsable post 2", post="echo $1 >>table")
+    submits = "rm gate; sbatch --parsable post 1; sbatch --parsable post 2"
+    scripts(me, one=f"echo began; {WAIT}; {submits}", post=f"echo began; {WAIT}; rm gate; echo $1 >>table")
     (me.cwd / "table").write_text("haed\n")
     began(me, one := me("submit", "one").stdout.strip())
     (me.cwd / "table").write_text("head\n")
     me("put", one, "table"), open_gate(me, tmp_path, one), me("wait", one)
+    me("fetch", one, ".")
     for job in printed(me, one)[-2:]:
-        me("wait", job), me("fetch", job, ".")
+        began(me, job), open_gate(me, tmp_path, job), me("wait", job), me("fetch", job, ".")
     assert [path.read_text() for path in me.cwd.glob("table*")] == ["head\n1\n2\n"]
 
 
@@ -228,11 +230,14 @@ def test_a_legs_files_are_older_than_a_deadline_that_the_leg_before_has_set(me):
     assert printed(me, two) == ["deadline", "now"]
 
 
-def test_the_last_leg_of_a_rerun_does_not_add_the_first_legs_lines_again(me):
+def test_the_last_leg_of_a_rerun_does_not_add_the_first_legs_lines_again(me, tmp_path):
     (table := me.cwd / "table").write_text("head\n")
-    scripts(me, one="echo one >>table; sbatch two", two="echo two >>table")
-    me("wait", one := int(me("submit", "one").stdout)), me("wait", one + 1), me("fetch", one + 1, ".")
-    me("rerun", one), me("wait", one + 2), me("wait", one + 3)
+    scripts(me, one="echo one >>table; sbatch two", two=f"echo began; {WAIT}; rm gate; echo two >>table")
+    me("wait", one := int(me("submit", "one").stdout)), me("fetch", one, ".")
+    me("rerun", one), me("wait", one + 2)
+    for two in (one + 1, one + 3):
+        began(me, two), open_gate(me, tmp_path, two), me("wait", two)
+    me("fetch", one + 1, ".", "--exclude", "table")
     assert "another try" in me("fetch", one + 3, ".", status=1).stderr
     me("fetch", one + 3, ".", "--replace")
     assert table.read_text().split() == ["head", "one", "two"]

@@ -33,7 +33,7 @@ FILES = (
         ("cat in/${USER:+}*", "echo 2 >in/b", "/in/b", False),
         ("find in -type f | sort >list; xargs cat <list", "echo 2 >in/b", "/in/b", True),
         ("ls in/* >list", "rm in/z", "/in/z", True),
-        ('perl -e "print <in/*>"', "echo 2 >in/b", "/in/b", True),
+        ('perl -le "print <in/*>"', "echo 2 >in/b", "/in/b", True),
         ("sh gather", "echo 2 >in/b", "/in/b", False),
         ("test -e GO_ON", "rm GO_ON", "/GO_ON", False),
         ("test -r GO_ON", "rm GO_ON", "/GO_ON", True),
