@@ -11,7 +11,7 @@ held. A [trace](traces.md) shows what it would do with your sites. See also its 
 | Job | `--time` | Optional, and never enforced. It lets the members of an ensemble take turns so that they end together, lets a job backfill undisturbed, and avoids wall time and successors that it will not need. |
 | Job | `--priority` | Orders the jobs of one user, and of [users who are within their share](#fair-share-and-priority). |
 | Deployment | `[shares]` | A weight for each user in fair share. The default is 1. |
-| Job | `--checkpoint-every` | Periodic cuts then come at this interval, and each is copied to a second site at once. |
+| Job | `--checkpoint-every` | Periodic cuts then come at this interval, and each is copied to a second site at once, unless the one before is still under way. The newest then goes next. |
 | Job | `--max-uncopied` | The most work that may be saved at one site only, as far as the links allow. |
 | Job | `--max-slowdown` | The most that [spanning](#spanning) may slow it. |
 | Job | sites, cores and memory per rank | Limit where ranks go. A job that can never fit is refused. It causes no pilots, unless the site's `memory_per_node_bytes` has to be learned from one. After an edit of the deployment, a job passes over sites that have gone. One that has run and no longer fits runs on in its pilots, and then waits with that reason. |
@@ -120,7 +120,7 @@ those of its own user's jobs that will end last, if they have more left to run t
 ### Making way
 
 A running job is checkpointed and made to wait in four cases. Its history names the reason. It loses no work, unless its cut
-would queue for a link for longer than the work takes to redo. While too few sites can store a job's checkpoint, or have room for it, the job neither makes way nor moves by choice.
+would queue for longer, at the link's best rate, than the work takes to redo. While too few sites can store a job's checkpoint, or have room for it, the job neither makes way nor moves by choice.
 A job with `--checkpoint files` is never asked to leave. No slots are held for a move whose cut is overdue by `patience_s` and the
 time of five moves.
 
@@ -187,22 +187,25 @@ never spans.
 
 ## Cuts and copies
 
-A *cut* is written to the storage of the job's own site. It *counts* once it has been copied to a second site. One planner decides
-whom each store and uplink serves, and gives every transfer an urgency, which stores and proxies obey.
+A *cut* is written to the storage of the job's own site. It *counts* once it has been copied to a second site. One planner gives
+every transfer an urgency, a deadline and a worth, and the stores serve them in that order. It holds back none that a job waits for.
 
 | Urgency | Transfers |
 |---|---|
-| 1 | A cut under notice, or near a wall limit. Only as many are started as can finish at the rate that the storage has shown. If not all jobs can be saved, those with most work to lose go first. |
-| 2 | The copy that a stopped job waits for, and a restore over a link. Jobs with most left to run go first. Also a cut under notice or near a wall limit that has twice the time that it needs, so that it does not stall these copies; the cut of a job that makes way; and a cut to another site after the storage has failed. |
-| 3 | The cut of any other move, and a restore from the site's own storage. Also a stopped job's copy out of overworked storage, while other jobs wait for slots. |
-| 4 | Periodic cuts and copies. A move replaces its job's periodic cut, and pauses the periodic copies in its way. |
+| 1 | A cut under notice, or near a wall limit, by its deadline. A cut under way is raised to this when either comes. If not all jobs can be saved, those with most work to lose go first. |
+| 2 | The copy that a stopped job waits for, and a restore over a link. A copy is due when its wait would begin to delay its user's last job, and at once when it has begun. Also the cut of a job that makes way, and a cut to another site after the storage has failed. |
+| 3 | The cut of any other move, and a restore from the site's own storage. |
+| 4 | Periodic cuts and copies. A move replaces its job's periodic cut. The next periodic cut is taken when those before it are being served, and the next copy when a link is free, so that neither grows stale in a queue. |
 
 | What | When |
 |---|---|
 | Periodic cut | At Young's interval for the measured pause and the measured rate of unwarned losses, and more often for members that are behind. At least hourly, unless a cut takes over half of that. Where the storage cannot keep up, the job with most unsaved work goes next, weighted by how far it is behind. While jobs stand still for the storage, a cut must also be worth the delay to them. |
 | Periodic copy | After an eighth of the job's `--time`, or an hour without one, and sooner where pilots are often lost: about three times between losses. The interval is at least 20 times as long as the copy takes, and at least the time that the site's storage needs to write all its jobs. It is at most 6 hours. A cut that crosses in under a second is always copied. `--max-uncopied` sets the interval instead. Where the links cannot keep up, the job with most uncopied work goes next. |
-| Copy for a restart | One at a time on an uplink, unless that has shown that it can carry more. It goes to the job's next site. A job that stays at its site copies over whichever link is free, but avoids storage that spends over 75% of its time on restarts and copies. |
-| Before a wall limit | A job must leave when the time left is twice what its write takes, plus time for a change of leader. It leaves earlier, as a link falls free, if the site's copies would otherwise pile up. |
+| First cuts | After `patience_s`, or a third of that at a site with eight jobs or more. Up to 16 go at once, until the storage has been seen full. |
+| Copy for a restart | At once, to the job's next site, or else over the link on which it would end first. It avoids storage that spends over 75% of its time on restarts and copies. One that waits moves to a link that falls idle, or to where its job has found slots. One that has begun moves to a link that is twice as fast, if it ends 1.5 times sooner there. |
+| Before a wall limit | A job must leave when the time left is twice what its write takes, plus a hundredth of the pilot's life (5 s at least unless pilots live for under 250 s, and twice `patience_s` at most). It must leave earlier if the writes of the jobs after it need more than 0.6 of the storage. It may leave earlier still, as a link falls free, if the site's copies would otherwise pile up and it has somewhere to go. Free slots go first to the jobs that must leave sooner. |
+| Under notice | A job is cut once it has slots, or a request of its own can be counted on. Otherwise it runs on until twice its write (5 s at least) and 15% of the notice (likewise) are left, or the site's other writes need the time. A job whose write has not been timed, nor a sibling's, is cut at once. |
+| After a last cut | A job with nowhere to go runs on if, by the newest estimates, it can do so for two more writes' time. |
 | When a copy fails | The cut is kept and copied again, while the job runs on. One that has lost its pilot waits for the copy until that has been [stuck](../../docs/promises.md#when-storage-fails) for `patience_s`. |
 | While a site's agent is away | Its cuts are still copied, if all its store servers answer. Other sites' copies go there only for want of another site. |
 | When a site's storage fails | Its jobs are cut straight to other sites, those with most to lose first. |
@@ -238,9 +241,10 @@ next leg to take as long as the longest of its last 24, and plans for a job that
 
 ### Bandwidths
 
-None has to be stated. The planner times its own cuts and copies, takes the best recent rate, and hands what it has learned to the next
-leader. It starts a few more cuts than it believes the storage can take, and now and then a second copy on an uplink, so a low estimate
-corrects itself. Estimates decide only order and timing: no job waits for a link or a store that is idle.
+None has to be stated. An estimate follows the rates that the stores report for the transfers under way, within about a quarter of one transfer's
+time. Any rate can raise it. A rate lowers it only if nothing else can have held the transfers back: another waits for its turn, or one alone used
+to fill it. What is not tested again drifts back to its best. The next leader gets the estimates, and the sizes and write times of the users' jobs.
+Estimates decide only how early a job begins to leave, and which link a copy takes.
 
 Slots are left idle in one case: where the measured storage or uplink could not serve the restarts of a full site. The site then takes
 more members only while each raises the site's total progress by about a third of one member's, and those that are furthest behind wait for

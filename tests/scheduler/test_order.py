@@ -71,6 +71,20 @@ def test_every_cut_that_races_a_kill_is_ordered_at_once_however_hopeless_it_seem
     assert all(cut.priority.worth_s > 0 for cut in cuts)
 
 
+def test_the_copies_of_a_storm_begin_with_its_writes():
+    scene = Scene("1234")
+    scene.run(500)
+    cuts = parked(scene.run(0, *(scene.notice(job, 15) for job in "1234")))
+    assert sorted(cut.copy_to[1] for cut in cuts) == list("bbcc")
+
+
+def test_of_members_that_have_outrun_their_estimate_the_one_behind_gets_the_next_slots():
+    scene = Scene("")
+    ran = {"user": "ada", "ranks": 1, "time_s": 500, "checkpoint_sites": ["a", "b"]}
+    scene.run(0, *(events.JobSubmitted(job=job, progress_s=done_s, **ran) for job, done_s in (("1", 700), ("2", 600))))
+    assert [order.job for order in only(PlaceJob, scene.run(100, scene.running("a", "only")))] == ["2"]
+
+
 def test_a_cut_under_way_becomes_a_rescue_when_a_notice_comes():
     scene = Scene("1")
     (cut,) = parked(

@@ -20,7 +20,8 @@ LATENCY_S = 0.25  # the fixed time of a store or a copy, however small
 SPARE_LIFE = 0.01  # this share of a pilot's life is set aside for a change of leader
 SPARE_NOTICE = 0.15  # and this share of a notice
 LEAST_SPARE_S = 5.0  # or so long, unless pilots live for only a few minutes
-UNPROVEN_SHARE = 1 / 30  # of the first guess at a site's crashes, that is enough to hurry a whole ensemble's cuts
+# Of a pilot. The first guess is far higher, and for a whole ensemble it would fill the storage with cuts.
+USUAL_CRASHES_PER_S = 1 / (30 * 86400)
 LONGEST_INTERVAL_S = 3600.0
 STORES_PER_INTERVAL = 2  # the interval between cuts is at least this many times as long as storing one takes
 SLACK_SHARE = 0.1  # the share of its time that a job with time in hand may lose to save slots or money
@@ -256,8 +257,8 @@ def careful_interval_s(job: Job, gang: Gang, now_s: float) -> float:
         return usual_s
     surprises_s = sum(pilot.site.surprises.per_s for pilot in gang.pilots)
     is_proven = any(site.surprises.has_happened or site.config.preemptions_per_pilot_hour for site in gang.sites)
-    siblings = max(len(job.user.jobs) * (1 if is_proven else UNPROVEN_SHARE), 1)
-    worst_s = min(siblings * surprises_s, surprises_s + WORST_LUCK / max(left_s, 1.0))
+    each_s = surprises_s if is_proven else min(surprises_s, USUAL_CRASHES_PER_S * len(gang.pilots))
+    worst_s = min(max(len(job.user.jobs) * each_s, surprises_s), surprises_s + WORST_LUCK / max(left_s, 1.0))
     return min(usual_s, max(_interval_s(job, gang.sites, worst_s), SLACK_AT_RISK * job.slack_s(now_s)))
 
 

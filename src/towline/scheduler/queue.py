@@ -61,6 +61,9 @@ def queue_of(user: User, now_s: float) -> list[Job]:
         late_s = long_s if left_s >= (0.9 if user.is_ensemble else LATE_SHARE) * user.horizon_s else 0.0
         overdue_s = job.wait.since_s if now_s >= job.wait.overdue_at_s else math.inf
         is_narrow = job.slots <= widest_site
+        # Members that have outrun their estimate still compare by how far they have come.
+        is_overrun = user.is_ensemble and job.spec.time_s and left_s == math.inf
+        long_s = -job.done_s(now_s) if is_overrun else long_s
         return (-job.spec.priority, is_narrow, overdue_s, -late_s, not job.progress.base_s, -long_s, job.order)
 
     if user.queue is None:

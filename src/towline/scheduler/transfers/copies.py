@@ -240,7 +240,7 @@ class Copies:
         if not targets:
             return
         route = routes.route(job, cut.sites, targets)
-        is_clear = all(link in before or routes.is_clear(link, False) for link in route)
+        is_clear = all(before[link].is_served if link in before else routes.is_clear(link, False) for link in route)
         cut.copy_to, cut.urgency, cut.links, self._under_way[cut] = targets, urgency, list(route), job
         cut.is_queued = not (is_clear or cut.is_periodic or cut.at_boundary) and len(route) == 1
         for link, size_bytes in route.items():

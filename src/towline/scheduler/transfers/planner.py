@@ -37,7 +37,6 @@ class Transfers:
         return min(self.writes.wake_at_s, self.copies.wake_at_s)
 
     def review(self) -> None:
-        """Updates what changes slowly. It is called once a tick."""
         rates.review(self._state)
 
     def plan(self, *, has_placed: bool) -> None:
