@@ -43,6 +43,7 @@ def parse_arguments():
         verb.add_argument("--disk", type=Path, required=True, help="for its copy of the home, and its data")
     for verb in (serve, measure, save, submit):
         verb.add_argument("--out", type=Path, required=True, help="for what the report needs")
+    measure.add_argument("--source", required=True, help="the site that was drained, of two")
     submit.add_argument("--program", type=Path, required=True, help="benchmarks/programs/member.c, compiled")
     submit.add_argument("--at", type=float, default=0, help="a Unix time, 30 s after the timetable's start")
     submit.add_argument("--members", type=int, default=38)
@@ -51,7 +52,7 @@ def parse_arguments():
     submit.add_argument("--steps", type=int, default=480)
     submit.add_argument("--step-ms", type=int, default=900, help="the ranks sleep, so a core can hold many")
     submit.add_argument("--most-s", type=float, default=900, help="stop waiting after so long")
-    submit.add_argument("--move-after-s", type=float, help="start at the first site, and drain it after so long")
+    submit.add_argument("--move-after-s", type=float, help="drain the first member's site after so long")
 
     tell = add_verb("report", "check every result, and print where the time went")
     tell.add_argument("folder", type=Path, help="holds each machine's --out, under the machine's name")
@@ -68,7 +69,7 @@ def main():
         case "machine":
             machine.run(args.home, layout, args.name, args.disk, args.out, args.start)
         case "wire":
-            wire.run(layout, args.name, args.out, args.start)
+            wire.run(layout, args.source, args.name, args.out, args.start)
         case "logs":
             machine.save_logs(args.disk, args.out)
         case "users":

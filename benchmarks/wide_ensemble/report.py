@@ -15,7 +15,7 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.ensemble import lost_by_cause
-from benchmarks.wide_ensemble import samples
+from benchmarks.wide_ensemble import samples, wire
 
 _RESULT_SOURCE = Path(__file__).parents[1] / "programs/member_result.c"
 _STDOUT_BYTES = 17
@@ -108,13 +108,15 @@ class Report:
         took_s = max((line["at"] for line in lines if line["kind"] == "started"), default=np.inf) - ordered_at
         size_bytes = max((line.get("figures", {}).get("size_bytes", 0) for line in lines), default=0)
         _row("From the drain until it runs again", f"{took_s:.1f} s, for {size_bytes / 1e9:.0f} GB")
-        legs_bytes_s = collections.Counter()
-        for path in self._folder.rglob("wire.json"):
-            legs_bytes_s.update(json.loads(path.read_text()))
+        senders = [json.loads(path.read_text()) for path in self._folder.rglob("wire.json")]
+        legs_bytes_s = sum(map(collections.Counter, senders), collections.Counter())
         if legs_bytes_s:
             limit_s = size_bytes / min(legs_bytes_s.values())
             _row("Plain TCP, MB/s", _listed({leg: bytes_s / 1e6 for leg, bytes_s in legs_bytes_s.items()}))
             _row("Its time; the move over it", f"{limit_s:.1f} s; {took_s / limit_s:.2f}")
+            nodes_bytes_s = [each[wire.FIRST_LEG] for each in senders if wire.FIRST_LEG in each]
+            own_s = size_bytes / len(nodes_bytes_s) / min(nodes_bytes_s)
+            _row("Its time for the slowest old node's own share", f"{own_s:.1f} s")
 
     def machines(self):
         """Their shares are up to the time at which 90% of the members had ended."""

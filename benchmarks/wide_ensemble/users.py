@@ -36,12 +36,13 @@ def _submit(client, args, inputs, members, sites, **options):
     return client.submit(job)
 
 
-def _move_once(client, jobs, source, target, after_s):
-    """Returns when the move was ordered."""
+def _move_once(client, jobs, after_s):
+    """Drains the site at which the first of them runs. Returns when."""
     while any(each.state != "running" for each in client.jobs(jobs)):
         time.sleep(1)
-    client.drain(target, draining=False)
     time.sleep(after_s)
+    [source] = client.status(jobs[0]).incarnations[-1].sites
+    print(f"draining {source}", flush=True)
     ordered_at = time.time()
     client.drain(source)
     return ordered_at
@@ -87,14 +88,12 @@ def run(args, layout):
         (inputs := Path(name) / "in").mkdir()
         shutil.copy(args.program, inputs / "member")
         time.sleep(max(0, args.at - time.time()))
-        if args.move_after_s:
-            client.drain(sites[1])
         record = {"ranks": args.ranks, "rank_mb": args.rank_mb, "steps": args.steps, "status_s": []}
         record["began_at"] = time.time()
         record["members"] = _submit(client, args, inputs, args.members, sites)
         record["controls"] = _submit(client, args, inputs, controls, [CALM], checkpoint_every="24h") if controls else []
         if args.move_after_s:
-            record["move_ordered_at"] = _move_once(client, record["members"], *sites[:2], args.move_after_s)
+            record["move_ordered_at"] = _move_once(client, record["members"], args.move_after_s)
         _watch(client, jobs := record["members"] + record["controls"], record, record["began_at"] + args.most_s)
         statuses, record["ended_at"] = client.jobs(jobs), time.time()
         record["statuses"] = {each.id: each for each in statuses}

@@ -1,4 +1,4 @@
-"""The limit of a move from the first site to the second: plain TCP on all three of its legs at once."""
+"""The limit of a move from one site to the other: plain TCP on all three of its legs at once."""
 
 import contextlib
 import json
@@ -7,17 +7,19 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+FIRST_LEG = "to the hosts"
 _PORT = 7390
 _SENDING_S = 10
 _STREAMS = 4  # from each sender, to as many receivers
 _BLOCK_BYTES = 4 << 20
 
 
-def legs(layout):
+def legs(layout, source_name):
     """The senders and the receivers of each."""
-    source, target = list(layout.storage_sites.values())[:2]
+    source = layout.sites[source_name]
+    [target] = [site for site in layout.storage_sites.values() if site is not source]
     return {
-        "to the hosts": (source.computers, source.hosts),
+        FIRST_LEG: (source.computers, source.hosts),
         "between the sites": (source.hosts, target.hosts),
         "to the new nodes": (target.hosts, target.computers),
     }
@@ -43,10 +45,10 @@ def _send(receiver, until_at):
     return sent_bytes
 
 
-def run(layout, name, out, start_at):
+def run(layout, source, name, out, start_at):
     threading.Thread(target=_accept, args=(socket.create_server((name, _PORT)),), daemon=True).start()
     time.sleep(max(0, start_at - time.time()))
-    for leg, (senders, receivers) in legs(layout).items():
+    for leg, (senders, receivers) in legs(layout, source).items():
         if name in senders:
             first = senders.index(name) * _STREAMS
             chosen = [receivers[(first + each) % len(receivers)] for each in range(_STREAMS)]
