@@ -30,7 +30,7 @@ The first two and the last were reasoned out, and only the chosen side was built
 
 **Wrong guess.** The 30% of extra bytes were blamed on repeats, which then came after 1.5 times the idle server's last request. But the cut's size showed
 that each node names 18 MB of libraries, and all sixteen asked for them at the same instant and found nothing. Now a gang's first node writes its libraries
-at once, and the others look for theirs after their memory is stored. Both changes were made together, so their shares are not known. The libraries can explain all of it.
+at once, and any other node with more memory than libraries looks for them after its memory is stored. That includes a job of one node: a storm of sixteen such jobs wrote 1.3 times their state too. Both changes were made together, so their shares are not known. The libraries can explain all of it.
 
 **What stands between 1.6 and the target of 1.4.** The cards' counters, read every two seconds, show each of the three legs at 9 to 10 MB/s a host for as long as it lasts.
 But a chunk of 4 MB is stored before it is passed on, which starts the copy 2 s after the write. The new pilot starts 2.5 s after the order and takes 3 s

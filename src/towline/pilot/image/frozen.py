@@ -83,7 +83,7 @@ class FrozenImages:
         on_done: Callable[["FrozenImages"], None],
     ) -> None:
         self.buffers: dict[int, Buffer] = {}
-        self.is_of_first_node = True
+        self.leads_other_nodes = False
         self._ranks, self._node = ranks, node
         self._copies = copies
         self._stored = stored
@@ -114,8 +114,10 @@ class FrozenImages:
         tables: dict[int, PageTable] = {}
 
         async def store_copies() -> None:
-            # All nodes have the same libraries. The others look for them last, and mostly find the first node's.
-            if not (self.is_of_first_node or self._copies.has_stored(outside)):
+            # Many nodes have the same libraries. One that looks for them last mostly finds another's.
+            memory_bytes = sum(run.length for _, process in processes for run in process.space.runs)
+            has_time = memory_bytes > sum(found.st_size for found in outside.values())
+            if has_time and not (self.leads_other_nodes or self._copies.has_stored(outside)):
                 await asyncio.gather(*memories)
                 await writer.sync()
             copies.update(await self._copies.store(writer, outside))

@@ -552,7 +552,7 @@ class Processes:
         cores = self._context.launch.spec.slots_of(sorted(slots))
         node = self._empty_node()
         frozen = FrozenImages(ranks, node, self._copies, self._stored_pages, self._threads, cores, self._on_stored)
-        frozen.is_of_first_node = self._context.node == 0
+        frozen.leads_other_nodes = self._context.node == 0 and len(self._context.launch.nodes) > 1
         try:
             if stay_parked:
                 await self._capture(ranks, files)
