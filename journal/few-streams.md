@@ -69,6 +69,13 @@ took 2.7 to 3.4 s, against 3.0 to 4.1.
   and the rest is Python and the proxy's system calls. DMTCP does only the third, and checks nothing. Decoding in the restorer, straight into its pages, would save the copy through the
   window, about 0.25. That is C in every restored process, and was not built.
 
+## What the question had done besides
+
+The `Claim` before each write also hashed the copy that the server had. Without it, a server that was sent a chunk which it held threw the new bytes away, on the word of a hash up to six hours old.
+A cut that was written again in full, because silent damage had been found, so kept the other damaged chunks, and a simulated job lost 92 steps. A server now reads its copy before it discards a proven one.
+
+Second copies also showed that an audit spared garbage that lay on two servers, since hashing the copy that was to stay counted as a use.
+
 ## A verdict that came too early
 
 With cuts on one server each, `test_collection_under_kills.py` once said "no site has a whole copy". The first guess was that a collection had given up the second copy which carried the hold.

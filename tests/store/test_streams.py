@@ -7,12 +7,13 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from tests.store.steps import CUT, assert_readable, failure
+from tests.store.steps import CUT, assert_readable, failure, keeping
+from tests.store.test_copies import flip_a_bit
 from tests.support.stores import Stores
 from towline.host.tasks import Tasks, cancel_all
-from towline.protocol.store import Claim, Get, Hold, Locate
+from towline.protocol.store import Claim, Get, Hold, Locate, Put
 from towline.store import streams
-from towline.store.api import MAX_CHUNK_BYTES, StoreError
+from towline.store.api import MAX_CHUNK_BYTES, StoreError, digest_of
 from towline.store.remote import Server
 
 BLOCK = bytes(MAX_CHUNK_BYTES)
@@ -235,3 +236,20 @@ async def test_a_library_that_another_node_has_written_is_not_written_again(wide
         await writer.put(library)
         await writer.sync()
     assert len(wide.blobs("a")) <= 2  # a server that is slow to answer may be passed over
+
+
+async def test_a_chunk_that_is_written_with_no_question_replaces_a_silently_damaged_copy(tmp_path):
+    async with Stores(tmp_path, ["a"], servers=1, lease_s=600) as stores:
+        server, data = stores.client("a")._fleet.servers("a")[0], os.urandom(200_000)
+        await server.call(Put(hold=CUT), list, [data])
+        assert await server.call(Claim(digests=[digest_of(data)], hashed_within_s=0.0), dict)
+        flip_a_bit(stores.blobs("a")[0], silently=True)
+        await server.call(Put(hold=CUT), list, [data])
+        await assert_readable(stores.client("a"), {digest_of(data): data})
+
+
+async def test_an_audit_deletes_both_copies_of_a_chunk_that_nothing_needs(site):
+    for server in site.client("a")._fleet.servers("a"):
+        await server.call(Put(hold=CUT), list, [bytes(200_000)])
+    await site.admin().collect("a", keeping(), audit=True)
+    assert site.blobs("a") == []

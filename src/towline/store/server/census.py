@@ -80,11 +80,13 @@ class Census:
         return verdicts
 
     async def give_up(self, request: GiveUp) -> None:
-        """The copy that stays is hashed first."""
+        """The copy that stays is hashed first. That spares it in this collection, so garbage is left out."""
         digests = [row.digest for _, row in await self._store.table.with_keys(unpack_keys(request.keys))]
+        collector = self._store.collector
+        digests = await collector.names.compute(collector.needed_among, digests)
         keeper = self._fleet.servers(self._site)[request.keeper]
         whole = await keeper.call(Claim(digests=digests, hashed_within_s=0.0, afresh=True), dict[Digest, int])
-        self._store.collector.find(request.ticket).surplus.update(whole)
+        collector.find(request.ticket).surplus.update(whole)
 
 
 async def _give_up_second_copies(held: dict[Server, Keys], tickets: dict[int, str]) -> None:

@@ -265,7 +265,8 @@ class ChunkStore:
             rows[:] = duplicates
             if not rows:
                 return
-            whole = await self.sizes([row.digest for row in rows], TRUSTED_S)  # a damaged copy must give way
+            # A damaged copy must give way. Before a proven one is thrown away for it, it is read again.
+            whole = await self.sizes([row.digest for row in rows], 0.0 if proven else TRUSTED_S)
             spare = [row for row in rows if row.digest in whole]
             blocked = [row for row in rows if row.digest not in whole and row.digest in unreadable]
             rows[:] = [row for row in rows if row.digest not in whole and row.digest not in unreadable]
