@@ -74,10 +74,12 @@ reach the mark. No test saw it, since every byte arrived. Bytes are now left to 
 
 A stream's gateway is that of its store's own host, or else the next in turn. No gateway is chosen by its load: streams take fetches as they are free, and one that crawls is ended.
 
+With one gateway frozen (`benchmarks.frozen_gateway 2`, loaded), twelve submissions took 1.8 s on average and at most 4.4, where they had taken 1.5 and 4.6. A third run had one of 6.6 s, which may have waited for the thaw.
+
 ## Sending requests ahead
 
 A `Lane` lets calls share a stream, with each request sent before the last is answered. A trial put every second fetch of a copy on a lane (`benchmarks.copies`, 1.9 GB, two hosts, 400 MB/s, loaded).
-It took 1.19 and 1.27 times the link's time against 1.20 and 1.19 at 20 ms, and 1.37 and 1.49 against 1.37 and 1.39 at 52 ms. Several streams already cover each other's round trips, so lanes save only dials.
+It took 1.19 and 1.27 times the link's time against 1.20 and 1.19 at 20 ms, and 1.37 and 1.49 against 1.37 and 1.39 at 52 ms. Several streams already cover each other's round trips, so lanes save only dials. Copies use them for that, beyond a few streams.
 
 ## What stands in the way of 2 core-s/GB
 
