@@ -54,6 +54,19 @@ The second was kept, with 15%. A first trial that fails by noise is what costs m
 
 The order holds only if the first transfer has a request waiting whenever a place comes free. So a node keeps three requests open on a site with one or two servers.
 
+## The storm of 16 members on 8 hosts
+
+All are saved, where 10 were killed. The last ran again after 37 s, and the cards need 13.4 s for the members' state. The cards' counters showed why.
+
+| Change | The last ran again after |
+|---|---|
+| The line, and a planner that only orders | 36.5, 37.2 s. The link idled for 12 s, since only one cut was copied while it was written. |
+| Every rescue is copied while it is written | 25, 28, 40 s |
+| And a repeat of a late request waits for all others at its server | 24, 25, 25 s |
+
+The wrong guess was that those repeats explain why the site wrote 1.3 times the state. Demoting them left that figure as it was. It is 18 MB of libraries in each member's first cut, which all 16
+look for at the same moment and none finds. For the bytes that were really written, the cards need 17 s.
+
 ## A shared file system
 
 The gate counts nodes, so that a job with one straggler left does not keep the next out. It begins each burst with the first transfer alone. Each fault below saved nobody, or one too few:

@@ -59,7 +59,7 @@ class Site:
     def is_slow_or_hung(self, host):
         return host.is_hung()
 
-    async def put(self, host, chunks):
+    async def put(self, host, chunks, is_repeat):
         host.requests.append(request := (list(chunks), asyncio.Future()))
         try:
             await request[1]

@@ -56,6 +56,7 @@ class _Request:
     server: Server
     blocks: list[_Block]
     began_s: float
+    is_repeat: bool  # as in `Put`
 
     @property
     def size_bytes(self) -> int:
@@ -78,7 +79,7 @@ class _Pace:
 
 
 class Streams:
-    def __init__(self, fleet: Fleet, site: str, put: Callable[[Server, Chunks], Awaitable[None]]) -> None:
+    def __init__(self, fleet: Fleet, site: str, put: Callable[[Server, Chunks, bool], Awaitable[None]]) -> None:
         self._fleet, self._site, self._put = fleet, site, put
         self._waiting: deque[_Block] = deque()  # bounded by the callers
         self._requests: dict[_Request, asyncio.Task[StoreError | None]] = {}
@@ -182,12 +183,12 @@ class Streams:
             usual_s = statistics.median_low(each.time_for_s(request.size_bytes) for each in self._paces.values())
             late_s = max(_LEAST_LATE_S, _TIMES_LATE * max(usual_s, pace.time_for_s(request.size_bytes)))
             if alone and now_s() > request.began_s + late_s:
-                return self._send(idle, alone)
+                return self._send(idle, alone, is_repeat=self._is_well(request.server))
 
-    def _send(self, server: Server, blocks: list[_Block]) -> None:
+    def _send(self, server: Server, blocks: list[_Block], *, is_repeat: bool = False) -> None:
         if not blocks:
             return
-        request = _Request(server, blocks, now_s())
+        request = _Request(server, blocks, now_s(), is_repeat)
         for block in blocks:
             block.sent_to.add(server)
         self._requests[request] = task = self._fleet.background.start(self._serve(request))
@@ -202,7 +203,7 @@ class Streams:
 
         try:
             if chunks := {digest: data for block in request.blocks for digest, data in block.chunks.items()}:
-                await first_of(self._put(request.server, chunks), offer_elsewhere_if_hung)
+                await first_of(self._put(request.server, chunks, request.is_repeat), offer_elsewhere_if_hung)
                 self._note_pace(request)
         except StoreError as error:
             return StoreError(str(error), error.code)  # without the traceback, which would keep the chunks

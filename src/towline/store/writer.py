@@ -260,8 +260,8 @@ class SiteWriter:
         elif missing:
             await self._put_at(server, missing)
 
-    async def _put_at(self, server: Server, chunks: Chunks) -> None:
-        put = Put(hold=self._hold, copy_to=self._copy_to, urgency=self._urgency)
+    async def _put_at(self, server: Server, chunks: Chunks, is_repeat: bool = False) -> None:
+        put = Put(hold=self._hold, copy_to=self._copy_to, urgency=self._urgency, is_repeat=is_repeat)
         put.priority = self._priority.after(now_s() - self._began_s)
         if set(await server.call(put, list[Digest], list(chunks.values()))) != chunks.keys():
             raise StoreError(f"{server} received other data than was sent")
