@@ -1,5 +1,7 @@
 # A storm starts only the cuts that can finish
 
+This rule has since been [replaced by an order that the stores keep](ordering-planner.md).
+
 Six jobs got notice with storage for four cuts. All six were parked and three saved, or two if the leader was killed. The simulator did not show it, since it serves equal cuts
 oldest first, where real ones share the storage and end together.
 

@@ -1,5 +1,7 @@
 # One planner for links and stores
 
+Its admission rules have since been [replaced by an order](ordering-planner.md).
+
 ## The problem
 
 With real processes, five members that need 152 s lost 55 to 102 s, where the limit is 10. Two thirds to three quarters of it was

@@ -10,6 +10,7 @@ Tier: simulated. The real scheduler runs on a simulated clock against [made-up t
 .venv/bin/python -m benchmarks.scheduling table heavy --first-seed 11 --policies no-migration-two-copies chained-two-copies --only kestrel marlin petrel
 ```
 
+**These makespans are too good:** that simulator charged no read-back. [The manual](../../docs/performance/scheduling.md) has the present ones.
 The figures are from commit `9a45e7e`, on seeds 11 to 15. The policy was tuned on others. [The rivals](../../docs/traces.md#what-the-simulator-reports) have Towline's own pilots and checkpoints, and
 keep two copies as it does. They were run on fewer seeds, so each has in brackets how much longer it took than Towline on the same ones, and their number.
 
