@@ -1,6 +1,7 @@
 """Reading a moving job's chunks ahead at its next node."""
 
 import asyncio
+import contextlib
 import sys
 from types import SimpleNamespace
 
@@ -31,7 +32,10 @@ HOLD = """if True:
 
 
 def stored_bytes(rig, site):
-    return sum(path.stat().st_size for path in (rig.home.path / "sites" / site / "store-0").rglob("*"))
+    """The server makes and removes files and folders meanwhile."""
+    with contextlib.suppress(FileNotFoundError):
+        return sum(path.stat().st_size for path in (rig.home.path / "sites" / site / "store-0").rglob("*"))
+    return 0
 
 
 @pytest.mark.parametrize("guess", ["right", "late", "wrong", "dead"])
