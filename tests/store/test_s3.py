@@ -277,6 +277,19 @@ async def test_a_chunk_that_is_claimed_afresh_is_read_from_the_bucket(endpoint, 
     await store.close()
 
 
+async def test_an_output_that_is_copied_to_a_bucket_is_read_back_from_there(endpoint, tmp_path, caplog):
+    boto3.resource("s3", endpoint_url=endpoint).create_bucket(Bucket="output")
+    stores = Stores(tmp_path)
+    caplog.set_level("INFO", logger="werkzeug")  # the mock's list of requests
+    for config in stores.home.deployment.sites["b"].stores:
+        config.s3_url, config.s3_endpoint = "s3://output/towline", endpoint
+    async with stores:
+        root, chunks = await write(stores.client("a"), "a", sizes=[5000] * 4)
+        await stores.admin().make_durable(root, "b", ["a"], afresh=True)
+        reads = "".join(line for line in caplog.messages if "GET /output/towline/" in line)
+    assert [digest for digest in chunks if digest not in reads] == []
+
+
 def test_apply_refuses_a_new_bucket_that_cannot_be_listed(endpoint, tmp_path, monkeypatch):
     def inspect(url):
         store.s3_url, store.s3_endpoint = url, endpoint

@@ -87,3 +87,15 @@ async def test_a_user_with_an_old_file_reads_by_the_coordinators_list(tmp_path, 
             return stores.home.deployment.store_addresses
 
         await assert_readable(stores.closing(StoreClient(network_with(stores, old, "admin"), ask_coordinator)), chunks)
+
+
+async def test_a_client_keeps_its_list_while_no_coordinator_answers(tmp_path):
+    async def ask():
+        raise ConnectionError("no coordinator answers")
+
+    client = StoreClient(Stores(tmp_path).network("admin"), ask)
+    before = client._fleet.server_list.addresses
+    client._update_servers()
+    await client._updating
+    assert client._fleet.server_list.addresses == before
+    await client.close()

@@ -50,7 +50,7 @@ class StoreClient:
 
     def _update_servers(self) -> None:
         async def update(ask: Callable[[], Awaitable[Addresses]]) -> None:
-            with contextlib.suppress(Refusal):
+            with contextlib.suppress(Refusal, OSError):
                 self.follow_coordinator(await ask())
             await asyncio.sleep(self._fleet.network.silence_s)  # before it may be asked again
 
