@@ -11,6 +11,7 @@ from towline.protocol.store import Hold
 from towline.protocol.transfers import Urgency
 from towline.store.api import StoreError
 from towline.store.fleet import Fleet
+from towline.store.remote import Quiet
 from towline.store.server.copies.puller import Puller
 from towline.store.server.copies.wants import Want
 from towline.store.server.line import Transfer
@@ -93,3 +94,22 @@ async def test_a_holder_that_fails_a_fetch_during_a_search_has_not_said_that_it_
     fleet.locate, puller = locate, Puller(fleet, None, None, None, None)
     puller._note_size = lambda _: None
     assert (await failure(puller._find_holders(want, ["b"]))).code == "unreachable"
+
+
+async def test_a_server_that_is_passed_over_as_slow_is_asked_again_if_the_other_is_silent(tmp_path, monkeypatch):
+    async with Stores(tmp_path, "a", lease_s=LEASE_S) as stores, asyncio.timeout(LIMIT_S):
+        stores.kill("a", 1)
+        root, _ = await write(stores.client("a"), "a")
+        await stores.start("a", 1)
+        stores.pause("a", 1)
+        admin = stores.admin()
+        slow, silent = admin._fleet.servers("a")
+
+        async def proves_slow(call, _):
+            call.close()
+            raise Quiet("it is slow")
+
+        monkeypatch.setattr(slow, "promptly", proves_slow)
+        monkeypatch.setattr(admin._fleet, "is_slow", lambda server: server is slow)
+        monkeypatch.setattr(admin._fleet, "ranked", lambda *_: [slow, silent])
+        assert await admin.make_durable(root, "a", ["a"], urgent=True)

@@ -121,22 +121,26 @@ class StoreAdmin:
         first = skipped % max(sum(not server.is_suspect() for server in servers), 1)
         return await self._ask_in_turn([servers.pop(first), *servers], request, reply, prompt_tries)
 
-    async def _ask_in_turn(self, servers: Sequence[Server], request: Message, reply: Any, prompt_tries: int) -> Any:
+    async def _ask_in_turn(
+        self, servers: Sequence[Server], request: Message, reply: Any, prompt_tries: int, slow: Server | None = None
+    ) -> Any:
+        """`slow` has been passed over, but answers. It is still better than a last server that does not."""
         server, *others = servers
 
         def ask_others() -> Awaitable[Any]:
-            return self._ask_in_turn(others, request, reply, prompt_tries - 1)
+            passed = slow or (server if self._fleet.is_slow(server) and not server.is_hung() else None)
+            return self._ask_in_turn(others, request, reply, prompt_tries - 1, passed)
 
         try:
             asking = server.call(request, reply)
-            if prompt_tries > 0:
+            if prompt_tries > 0 or (slow and not others):
                 return await server.promptly(asking, self._fleet.is_slow_or_hung if others else None)
             return await (or_elsewhere(asking, [server], ask_others) if others else asking)
         except StoreError as error:
             is_gone = error.code == "unreachable" and server.is_suspect()
-            if not (others and (error.code == "newer" or is_gone or isinstance(error, Quiet))):
+            if not ((others or slow) and (error.code == "newer" or is_gone or isinstance(error, Quiet))):
                 raise
-        return await ask_others()
+        return await (slow.call(request, reply) if slow and not others else ask_others())
 
     @contextlib.contextmanager
     def expecting_copy(self, root: Digest, site: str, sources: Sequence[str]) -> Iterator[None]:
