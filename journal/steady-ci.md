@@ -34,6 +34,9 @@ A time-out of `pytest-timeout` is an exception, which a task can swallow, and py
 | Test | Cause | Change |
 |---|---|---|
 | A moved etcd replica | **The product's.** The leader judged the replica gone, read the pair, and removed the replica though it had been promoted meanwhile. It cost a second join. | It judges again after the read. `test_pairing.py` failed before. |
+| A slow server gets no work, 3 of 17 | **The product's.** A writer that learned of the slowness between choosing a server and claiming at it went on there. The first guess, a lag that had not settled, was only a lesser cause. | It compares with what it knew when it chose. |
+| A silent server is passed over | **The product's,** by reading the code. A server whose disk lagged was passed over for a paused one, which was then waited for as the last. | The slow one is asked again. A new test hung before. |
+| `test_hangs.py` | The empty chunk of an earlier write rightly counted at the hung server. | The writes share no chunk. |
 | `test_server_lists.py`, 1 of 32 | The servers at one site were restarted first, and learned of the new server before its neighbour had forgotten it. The first guess, that a slow server got no chunks, was wrong: both had theirs. | The order of the restarts |
 | `test_clocks_of_legs.py` | The lab steps a new process's clock only once it has found it, by polling. | The script waits for the step, and dates one file by another. |
 | `test_cycles.py`, and seven like it | A job of 7.5 s ended before the kill. | It waits for a file. |

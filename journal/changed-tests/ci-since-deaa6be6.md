@@ -21,3 +21,8 @@
 | `known_issues/test_outages.py` | One job waits for a file, and three coordinators are killed in another order. | As strict |
 | `other_mpis/test_habits.py` | Two cases are no longer run under stock Intel MPI, which hangs in them on some machines. | Towline still runs both. |
 | `store/test_slow_gateway.py` | The gateway that a copy takes first is the slow one. | Stricter: every run meets it at once. |
+| `Command`, and the lab's `towline` | Their limits stretch as those of `wait_until` do. NetPIPE's test may take 30 minutes while it makes progress. | The same on an idle machine |
+| `store/test_urgency.py`, a slow server | The stores are in memory, and the write begins once the lag is that of finished commits. | As strict |
+| `store/test_hangs.py` | The first write has no empty or one-byte chunk, which a later one could share. | As strict |
+| `known_issues/test_programs.py` | Two programs wait for a file instead of 15 s. | As strict |
+| `coordinator/test_queue_calls.py`, a rerun of a chain | Waits for the leg's end | As strict |

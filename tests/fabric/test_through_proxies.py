@@ -6,6 +6,8 @@ import shutil
 import sys
 import time
 
+import pytest
+
 from tests.image.node import build
 from tests.support.lab import wait_until
 from tests.support.rig import PATIENCE_S, Rig
@@ -27,6 +29,7 @@ async def restart_three_times(rig, spec, nodes, stream, progress):
     return rig.launch(spec, nodes, checkpoint)
 
 
+@pytest.mark.timeout(1800)  # a busy machine slows it twentyfold, and a standstill fails it sooner
 async def test_netpipe_finds_every_message_intact(tmp_path):
     async with Rig(tmp_path, ["a", "b"]) as rig:
         nodes = await rig.add_nodes("a", "b")

@@ -16,10 +16,12 @@ PROGRAMS = Path(__file__).with_name("programs")
 
 
 @pytest.fixture
-def two_sites(start_lab):
+def two_sites(start_lab, tmp_path):
+    (tmp_path / "gates").mkdir()
+
     def start(slots=1):
         sites = (site(name, slots_per_node=slots, node_limit=1, max_nodes_per_pilot=1) for name in ("east", "west"))
-        return start_lab(trace(*sites), stores=1, gateways=1)
+        return start_lab(trace(*sites), stores=1, gateways=1, shared=[str(tmp_path / "gates")])
 
     return start
 
@@ -47,9 +49,11 @@ def start(lab, directory, script, *options):
     return job
 
 
-def output_after_move(lab, job):
+def output_after_move(lab, job, gate):
     lab.towline("checkpoint", job)
-    lab.kill(lab.wait_for_pilot().id)
+    lab.kill(pilot := lab.wait_for_pilot().id)
+    wait_until(lambda: all(each.id != pilot or not each.processes for each in lab.state().pilots))
+    gate.touch()
     lab.towline("wait", job, "--timeout", "120s")
     assert "from checkpoint" in lab.towline("history", job).stdout
     return lab.towline("logs", job).stdout
@@ -57,7 +61,9 @@ def output_after_move(lab, job):
 
 def prints_right_after_move(lab, directory, source):
     [program] = compile_into(directory, "mpicc.mpich", PROGRAMS / source, "-w")
-    return output_after_move(lab, start(lab, directory, program)) == "right\n"
+    gate = directory.with_name("gates") / "go"
+    job = start(lab, directory, program, "--env", f"GATE={gate}", "--env", f"TOWLINE_WRITABLE={gate.parent}")
+    return output_after_move(lab, job, gate) == "right\n"
 
 
 @known_issue("busy-epoll-repeats-an-edge")

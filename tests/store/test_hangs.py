@@ -29,7 +29,8 @@ def deployment(tmp_path, monkeypatch):
                 stores.kill("a", 0)
                 await stores.start("a", 0)
             async with asyncio.timeout(LIMIT_S):
-                await write(stores.client("a"), "a", Hold(CUT.name, CUT.epoch, 0))  # so that the hang begins in mid-cut
+                # So that the hang begins in mid-cut. A later write could have the same empty or tiny chunk.
+                await write(stores.client("a"), "a", Hold(CUT.name, CUT.epoch, 0), (50, *SIZES[2:]))
                 yield stores, switch
             assert all("Traceback" not in stores.log(site, index) for site in sites for index in range(servers))
 

@@ -19,10 +19,10 @@ static inline void begin(void) {
     fputs("begun\n", stderr);
 }
 
-/* Leaves time for a checkpoint and a move. */
+/* Until the test has made the file GATE, after a checkpoint and a kill. */
 static inline void await_move(void) {
     close(creat("begun", 0600));
-    for (int i = 0; i < 150; i++) {
+    while (access(getenv("GATE"), F_OK)) {
         usleep(100000);
     }
 }
