@@ -46,7 +46,7 @@ A time-out of `pytest-timeout` is an exception, which a task can swallow, and py
 | `test_slow_gateway.py` | It copied until a copy happened to take the slow gateway, and none did in 120 s. | The gateway that is taken first is the slow one. |
 | One-sided calls in `fabric/` | It ran out of its 60 s at a load of about 120. | `Patience` |
 | "changed while it was being read", four times | A new hard link moves a file's change time. `perf record` links the libraries that it sees into its cache. The upgrade tests could do that to each other's releases. | Libraries that ranks load are copied. |
-| The three comparisons with a real Slurm | In earlier runs Slurm itself hung, or spread tasks otherwise, on a busy machine. | Its answers are kept, by the hash of the question. Towline's side runs as before. |
+| The four comparisons with a real Slurm | In earlier runs Slurm itself hung, or spread tasks otherwise, on a busy machine. | Its answers are kept, by the hash of the question. Towline's side runs as before. |
 | Two campaigns | They asserted that random faults had restored or moved something. No failure was seen this time. | They preempt pilots until that has happened. |
 | Simulations within pytest | The order of a set of strings differed from run to run, so each run tried other timings. In an earlier build a simulated user once polled a job that the test had removed. | A fixed hash seed, and that user stops. Real daemons still get random seeds. |
 

@@ -7,7 +7,7 @@
 | `wait_until`, `wait_for`, and the waits of `Rig` and `Mesh` | Time in which the machine kept tasks waiting is not counted, up to four times the limit. A long wait rests between costly looks. | The same on an idle machine |
 | `known_issues/test_cases.py` | Runs only when named | None of its cases could fail. |
 | Hypothesis | Fixed examples, and no deadline | One test had drawn new examples in each run. |
-| `pilot/test_random_scripts.py`, `batch/test_options_against_slurm.py`, `end_to_end/test_directives_against_slurm.py` | Compared with Slurm's kept answers | The same comparisons. A new version of Slurm is no longer noticed until the answers are deleted. |
+| `pilot/test_random_scripts.py`, `batch/test_options_against_slurm.py`, `end_to_end/test_directives_against_slurm.py`, one test of `test_stand_ins.py` | Compared with Slurm's kept answers | The same comparisons. A new version of Slurm is no longer noticed until the answers are deleted. |
 | `promises/test_campaigns.py` | After their random faults, two campaigns preempt pilots until what they assert was at stake. | As strict; the faults and seeds are unchanged. |
 | `end_to_end/test_cycles.py`, two tests each of `pilot/test_moves.py` and `cli/test_run.py`, one of `site/test_slurm.py` | The job waits for a file instead of a time. The last also waits until Slurm has ended the pilot. | As strict |
 | `end_to_end/test_clocks_of_legs.py` | Waits until the script's clock is ahead | Stricter: its second half could pass with no step. |

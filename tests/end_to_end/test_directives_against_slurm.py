@@ -2,8 +2,6 @@
 
 import re
 
-import pytest
-
 from tests.end_to_end.test_directives import completed, me  # noqa: F401
 from tests.support.command import shared_home  # noqa: F401
 from tests.support.slurm import slurm_clusters
@@ -29,12 +27,6 @@ TZ=IST-5:30 SLURM_TIME_FORMAT='%z %Z' SQUEUE_FORMAT='%j %e' squeue -h -j $SLURM_
 srun printenv SLURM_NTASKS SLURM_NNODES | sort -u
 echo trouble >&2
 """
-
-
-@pytest.fixture
-def slurm(tmp_path_factory):
-    with slurm_clusters(tmp_path_factory.mktemp("slurm"), ["a"]) as clusters:
-        yield clusters["a"]
 
 
 def seen_in(directory):

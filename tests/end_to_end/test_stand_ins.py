@@ -6,10 +6,10 @@ import subprocess
 import pytest
 
 from tests.end_to_end.test_directives import me  # noqa: F401
-from tests.end_to_end.test_directives_against_slurm import slurm  # noqa: F401
 from tests.support.command import shared_home  # noqa: F401
 from tests.support.lab import wait_until
-from tests.support.slurm import needs_slurm
+from tests.support.slurm import slurm_clusters
+from tests.support.slurm_answers import answer_of_slurm
 from towline.site.providers import shell
 
 
@@ -85,10 +85,13 @@ done
 """
 
 
-@needs_slurm
-def test_the_commands_answer_as_slurms_do(slurm, sh, tmp_path):  # noqa: F811
-    (real := tmp_path / "real").mkdir()
-    assert sh(SESSION) == slurm.run("bash", "-ec", f"cd {real}\n{SESSION}").strip()
+def test_the_commands_answer_as_slurms_do(sh, tmp_path):
+    def under_slurm():
+        (real := tmp_path / "real").mkdir()
+        with slurm_clusters(tmp_path, ["a"]) as clusters:
+            return clusters["a"].run("bash", "-ec", f"cd {real}\n{SESSION}").strip()
+
+    assert sh(SESSION) == answer_of_slurm("commands", SESSION, under_slurm)
 
 
 async def test_an_agent_reaches_the_centres_commands_past_the_stand_ins(sh, tmp_path):
