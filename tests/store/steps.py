@@ -1,3 +1,4 @@
+import json
 import os
 
 import pytest
@@ -43,3 +44,9 @@ async def holder_of(stores, site, digest):
     servers = stores.closing(Fleet(stores.network("proxy", site))).servers(site)
     [index] = [server.index for server in servers if await server.get([digest])]
     return index
+
+
+def repeated_bytes(stores, site):
+    """Of the fetches that the site has given up waiting for, as it may whenever a busy machine stalls a server."""
+    logs = (stores.log(*key[1:]) for key in stores.processes if key[:2] == ("store", site))
+    return sum(json.loads(line)["bytes"] for log in logs for line in log.splitlines() if "may be repeated" in line)

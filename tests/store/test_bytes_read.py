@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.store.steps import CUT, assert_readable, failure, write
+from tests.store.steps import CUT, assert_readable, failure, repeated_bytes, write
 from tests.store.test_copies import flip_a_bit
 from tests.support.stores import Stores
 from towline.host.tasks import batches
@@ -40,8 +40,9 @@ async def test_the_source_reads_a_root_once_at_any_rate(tmp_path, bytes_s, how):
         root, _ = await write(stores.client("a"), "a", sizes=(sizes := [MAX_CHUNK_BYTES] * 16))
         at_source, at_target = await bytes_read(stores, root, **{how: True})
         # The first messages of an output may leave before the source has heard that they are to be hashed again.
-        assert 1.0 <= at_source / sum(sizes) < (1.05 if how == "is_cut" else 1.5)
-        assert 1.0 <= at_target / sum(sizes) < 1.05
+        repeated = repeated_bytes(stores, "b") / sum(sizes)
+        assert 1.0 <= at_source / sum(sizes) < (1.05 if how == "is_cut" else 1.5) + repeated
+        assert 1.0 <= at_target / sum(sizes) < 1.05 + repeated
 
 
 @pytest.mark.parametrize("at_once", [1, 20], ids=["as files", "in large writes"])

@@ -3,9 +3,13 @@
 import asyncio
 import contextlib
 
+import pytest
+
 from tests.store.steps import assert_readable, write
 from tests.support.stores import Stores
+from towline.host.clock import now_s
 from towline.store.api import MAX_CHUNK_BYTES
+from towline.store.stragglers import Pace
 
 
 @contextlib.asynccontextmanager
@@ -65,3 +69,22 @@ async def test_nor_does_a_copy_of_one_chunk_that_has_no_other_to_be_compared_wit
         assert not verdicts
         stores.kill("a", 0)
         await assert_readable(stores.client("b"), chunks)
+
+
+@pytest.mark.parametrize(
+    ("has_measure", "is_pinned", "crawls", "is_ended"),
+    [
+        (False, False, False, False),
+        (False, False, True, True),
+        (True, False, False, True),
+        (True, True, False, False),
+        (True, True, True, True),
+    ],
+)
+def test_a_late_fetch_that_moves_is_ended_only_if_another_way_is_known_to_be_faster(
+    has_measure, is_pinned, crawls, is_ended
+):
+    pace = Pace(has_other_gateway=True, is_pinned=is_pinned)
+    if has_measure:
+        pace.note(MAX_CHUNK_BYTES, 0.1)
+    assert pace.gives_up(now_s() - 2, 2, crawls=crawls) == is_ended

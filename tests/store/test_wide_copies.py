@@ -22,7 +22,9 @@ from towline.protocol.transfers import Urgency
 from towline.store.api import digest_of
 from towline.store.fleet import Fleet
 from towline.store.manifest import save_manifest
+from towline.store.server import roots
 from towline.store.server.copies.fetcher import Fetcher
+from towline.store.server.copies.puller import Puller
 from towline.store.server.daemon import keep_serving
 from towline.store.server.requests import Requests
 
@@ -183,3 +185,31 @@ async def test_a_warm_up_connects_each_target_to_two_sources_and_tolerates_unkno
         client.warm_up("a", ["a", "b"], Urgency.MOVE)
         while list(map(streams, fleets)) != [[0, 2, 2]] * 3:
             await asyncio.sleep(0.05)
+
+
+async def test_a_pull_that_was_slow_on_its_way_does_not_fetch_again_what_has_come_meanwhile(tmp_path, monkeypatch):
+    pull, held, fetched = Puller.pull, [], Counter()
+
+    async def in_turn(puller, request):
+        """Both have found the chunks missing before either is served."""
+        if not request.are_manifests:
+            held.append(turn := asyncio.Event())
+            if len(held) == 2:
+                held[0].set()
+            await turn.wait()
+        holders = await pull(puller, request)
+        for turn in held[1:] if not request.are_manifests else ():
+            turn.set()
+        return holders
+
+    async def counted(fetcher, request, fetch=Fetcher.fetch):
+        fetched.update(request.sizes.keys())
+        return await fetch(fetcher, request)
+
+    monkeypatch.setattr(Puller, "pull", in_turn)
+    monkeypatch.setattr(Fetcher, "fetch", counted)
+    monkeypatch.setattr(roots, "_JUST_BEFORE_S", LIMIT_S)  # for a busy machine
+    async with CountedStores(tmp_path, servers=1, lease_s=LEASE_S) as stores, asyncio.timeout(LIMIT_S):
+        admin, (root, chunks) = stores.admin(), await write_cut(servers_at(stores, "a"), 1, 4, [1 << 20])
+        await asyncio.gather(*(admin.make_durable(root, "b", ["a"]) for _ in range(2)))
+        assert fetched == dict.fromkeys(chunks, 1)

@@ -37,6 +37,8 @@ _MANIFESTS_AT_ONCE = 32
 _BATCHES_AT_ONCE = 4  # of manifests; each takes several round trips to another site, and a commit
 _PULLS_AT_ONCE = 32
 _MAX_COPY_ROUNDS = 5
+# A first pull also takes what came this long before its search, since the pull's own time on the way is not known.
+_JUST_BEFORE_S = 5.0
 RECHECKED_BYTES = 64_000_000  # of the chunks that a cut reuses
 _REMEMBERED_ROOTS = 64
 _LEAST_LEFT_BYTES = MAX_CHUNK_BYTES  # less is read sooner than another site could be asked whether it will fetch them
@@ -258,7 +260,7 @@ class Roots:
             await self._refuse_if_too_large(missing, request)
 
             async def pull() -> None:
-                holders.update(await self._pull(missing, request, surveyed_s))
+                holders.update(await self._pull(missing, request, surveyed_s - _JUST_BEFORE_S))
 
             await together([pull(), self._check({each: holders[each] for each in due}, since_s, request.afresh)])
         elif request.copied_to and sum(copy.size_bytes for copy in due.values()) >= _LEAST_LEFT_BYTES:
@@ -304,7 +306,9 @@ class Roots:
             began_s = now_s()
             found, _ = await self._fleet.get_many(level, self._site)
             if missing := [digest for digest in level if digest not in found]:
-                found |= await self._fleet.get_from(await self._pull(missing, request, began_s, are_manifests=True))
+                found |= await self._fleet.get_from(
+                    await self._pull(missing, request, began_s - _JUST_BEFORE_S, are_manifests=True)
+                )
 
             async def get(digest: Digest) -> Data:
                 return found[digest] if digest in found else await self._fleet.get(digest, sites)

@@ -10,6 +10,7 @@
 
 import functools
 import itertools
+import logging
 import math
 from collections import OrderedDict, defaultdict
 from collections.abc import Callable, Iterable, Sequence
@@ -20,6 +21,7 @@ from towline.protocol.store import BULK_BYTES, MAX_DIGESTS
 from towline.protocol.transfers import Urgency
 from towline.store.api import MAX_CHUNK_BYTES, StoreError
 from towline.store.fleet import Fleet, worst
+from towline.store.hangs import HUNG_AFTER_S
 from towline.store.remote import Server
 from towline.store.server.copies.loads import TELLING_BYTES, Load, Rate, Route
 from towline.store.server.copies.wants import TIMES_SLOWER, Carrier, Holder, Queue, Share, Want
@@ -34,6 +36,8 @@ _OVERTAKE_S = 1.0
 _MOST_MISSES = 3
 _MOST_AWAITED = 1 << 18
 _WELL = (False, False, False, False)
+
+log = logging.getLogger(__name__)
 
 
 def nearness(source: Server, target: Server, sources: int, targets: int) -> int:
@@ -381,7 +385,7 @@ class Dealer:
         if all(want.queued_bytes for want in wants):
             return False
         if self._fleet.is_slow(share.target):
-            return now_s() > share.began_s + _LATE_S
+            return now_s() > share.began_s + HUNG_AFTER_S
         at_source, (newest_s, stream_bytes_s) = (
             self._loads_of(share)[0],
             self._newest.get(share.source.site, (0.0, 0.0)),
@@ -393,6 +397,7 @@ class Dealer:
         return now_s() - share.began_s > max(least_s, TIMES_SLOWER * usual_s)
 
     def _release(self, share: Share, culprit: Server | None) -> None:
+        log.info("a fetch waits for %s, and may be repeated", culprit or "the link", extra={"bytes": share.size_bytes})
         share.is_released, share.culprit = True, culprit
         self._give_back(share, share.sizes)
         for server, load in zip((share.source, share.target), self._loads_of(share), strict=True):
