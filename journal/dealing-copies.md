@@ -1,0 +1,69 @@
+# Dealing a copy out to a site's hosts
+
+**Problem.** On separate machines a member of 138 GB stood still for 472 s where plain TCP needs 58, with every host over 70% idle. Four causes lay in the copy:
+
+1. Each target host took an equal share, by hash, so the slowest set the pace.
+2. Both sites read the cut back only after the link had finished.
+3. Every batch asked every server several times. A byte cost four times as much CPU at 15 hosts as at 2.
+4. Each copy had its own queues and waited for chunks that another had claimed, and each batch waited for a dead server by itself.
+
+Figures are from real processes in the lab unless marked. "Busy" means a 32-core machine at a load of 50 to 130.
+
+## Options
+
+| Design | Result |
+|---|---|
+| Keep the hash. Read back beside the link, ask for up to 32 MB, and size the window by the rate | The baseline here. It mends one link between two hosts, and nothing at a wide site. |
+| Each source keeps an outbox, and targets ask it for work | An earlier build of this design, whose code was not kept. It moved 138 GB in 84 s, and took 1.57 to 1.73 times the limit in `wide_site move`. But small calls grew with the hosts, and CPU for each GB doubled from 2 to 16. After a store host died at full size, all copies on a link waited 2 to 5 minutes and ended together. |
+| One dealer for each copy, spread over the servers | Not built. Members share chunks, so dealers would have to ask each other, which is where the earlier build is thought to have hung. No dealer would know the order of all copies, or a source's whole load. |
+| A directory of chunks, split by hash | Not built. A batch of a few chunks has its homes on every server, so it saves no call. |
+| **One dealer for each site** | Chosen. |
+
+The site's first live server knows every chunk that is wanted, and hands out fetches of 4 to 32 MB. So the order is exact, a shared chunk is fetched once for whoever comes first, and a dead host is noticed once.
+All of that is one class with no I/O (`copies/dealer.py`), which the tests drive on simulated cards. It keeps nothing that lasts. Walking and confirming a root stay spread over the servers, by the root's hash.
+
+The price is one process that handles two calls for each fetch. Fetches are sized by time, so that is about 30 calls a second for each host at any rate up to 2 GB/s (arithmetic).
+
+**Calls.** A cut of 512 ranks with six small chunks each, between sites of six servers, takes 197 calls at both sites together, and four round trips to the source for each level of manifests that was not offered ahead.
+Each server is asked once what it has of a root, and after that only about its own chunks. Offers are gathered for 15 ms for each server, so that the questions a second do not grow with the site.
+At first they were gathered for 4 ms, and made 3,374 of a move's 12,500 requests at eight hosts. Waiting nodes follow the dealer's log, where each of them used to poll every server.
+
+## What each change gained
+
+MEASURED
+
+## The rules for uneven hosts, and the wrong guesses
+
+These are simulated, on cards that share their rate as TCP does. Each figure is the time over the cards' limit.
+
+- **Two places for each host, and nothing else,** took 1.5 to 2.7 with targets of 1 to 10 MB/s, in a harsher model in which a fetch could not use what another left. A source whose two fetches both went to slow targets looked slow itself, and stayed so.
+  Three rules brought it to 1.03 to 1.16. No target gets more than half of a source's places. A host whose fetches all crawl gets one more, to see which end is slow. A fetch that another overtakes three times over no longer counts at their common end.
+- **Judging a target by its rate alone** was dropped on paper. One slow source would have made one target after another look slow.
+- **More places for a source that lags** gained nothing. With 12 hosts of 51 to 307 MB/s a side, eight draws took 1.04 to 1.40 without and 1.10 to 1.26 with it, 1.17 on average either way. It also used nearly every pair of hosts, and each pair costs dials. It is `alternatives/more-places-for-lagging-sources.patch`.
+- **A window for the whole link** was dropped on paper. With chunks of 4 MB on slow cards, it would be smaller than one fetch for each host.
+
+With real processes:
+
+- **The first run took 4.3 times the limit.** `stragglers.py` took every first fetch between two hosts for one behind a slow gateway, since a chunk needs over a second on a shared card of 10 MB/s, and broke it off three times.
+  It now asks the kernel whether bytes are coming, and knows that a host with its own gateway would take the same way again. That alone gave 1.40.
+- **Then some runs gave each stream 1.2 MB/s.** The dealer was suspected, and then TCP. It was the gateways' pipes, which shrink to 8 KB once an account has many.
+- **When the pull took over from the offers, every host's fetches doubled,** and those under way were repeated. The copy's urgency had risen, and less urgent fetches did not count. Now only those that a gateway would hold back do not.
+
+## Faults
+
+Twelve cuts of 128 ranks, four hosts of 10 MB/s a site, busy (`benchmarks.copies --hosts 4 --cuts 12 --ranks 128 --rank-mb 0.5 --fault ...`). The fault strikes the dealing host after 5 s. The three that are left need until 25 s.
+
+| The host is | The cuts count after, s |
+|---|---|
+| Killed | 4, 10, 11, 15, 17, 19, 21, 24, 26, 28, 30, 32 |
+| Frozen | 5, 11, 14, 16, 17, 20, 23, 24, 29, 31, 33, 36 |
+| Slowed to a tenth | 4, 9, 10, 12, 14, 17, 18, 20, 24, 25, 28, 34 |
+
+So they end one after another, and a fault costs one pause. A copy that has had nothing for a lease logs one line with what it waits for, and so does each other stage of a confirmation.
+
+One wait has no timer of its own. A source leaves its read-back to the copy until the coordinator says that the copy has ended ([reading-a-cut-once.md](reading-a-cut-once.md)).
+A chunk that lies at the source twice is hashed at once, since the copy may read the other one.
+
+## What stands in the way
+
+STANDS
