@@ -22,15 +22,30 @@ Figures are from real processes in the lab unless marked. "Busy" means a 32-core
 The site's first live server knows every chunk that is wanted, and hands out fetches of 4 to 32 MB. So the order is exact, a shared chunk is fetched once for whoever comes first, and a dead host is noticed once.
 All of that is one class with no I/O (`copies/dealer.py`), which the tests drive on simulated cards. It keeps nothing that lasts. Walking and confirming a root stay spread over the servers, by the root's hash.
 
-The price is one process that handles two calls for each fetch. Fetches are sized by time, so that is about 30 calls a second for each host at any rate up to 2 GB/s (arithmetic).
+The price is one process that handles two calls for each fetch. Fetches are sized by time, so that is about 30 calls a second for each host at up to 500 MB/s (arithmetic).
 
-**Calls.** A cut of 512 ranks with six small chunks each, between sites of six servers, takes 197 calls at both sites together, and four round trips to the source for each level of manifests that was not offered ahead.
+**Calls.** A cut of 512 ranks with six small chunks each, between sites of six servers, takes 197 calls at both sites together, and two round trips to the source for each level of manifests that was not offered ahead.
 Each server is asked once what it has of a root, and after that only about its own chunks. Offers are gathered for 15 ms for each server, so that the questions a second do not grow with the site.
 At first they were gathered for 4 ms, and made 3,374 of a move's 12,500 requests at eight hosts. Waiting nodes follow the dealer's log, where each of them used to poll every server.
 
 ## What each change gained
 
-MEASURED
+Times over the limit. The baseline and this design ran alternately, three times each, on 32 cores that other machines competed for, so the ranges are wide.
+
+| | `deaa6be6`, on other occasions | The baseline | Dealt |
+|---|---|---|---|
+| `wide_site move`, equal hosts | 3.4 | 3.8 and 4.0, on other occasions | 2.39, 1.52, 1.62 |
+| With a slow host a site | 9.9 | 9.8 and 10.6, on other occasions | 1.66, 1.84, 1.70 |
+| 3.8 GB over 400 MB/s at 20 ms | 1.6 to 1.9 | 1.76, 1.43, 1.42 | 1.82, 1.13, 1.15 |
+| At 52 ms | 1.8 | 1.47, 1.26, 1.25 | 1.53, 1.30, 1.31 |
+| Six cuts of 512 ranks and 3,072 chunks, four hosts of 25 MB/s | | 3.66, 2.20, 1.87 | 2.82, 2.79, 1.62 |
+| Hosts' core-s/GB for those | | 104, 85, 78 | 67, 65, 58 |
+
+The last column includes the same round's changes to calls and to nodes' writes, and the last two rows ran beside a move. Of the dealer's own parts, these were measured by themselves:
+
+- **Three fetches a host in place of two:** 1.73 to 1.59 in `wide_site move`, one run each, busy. With two, a card idled for a fifth of the time.
+- **Two fetches to a stream,** the second sent ahead, gained nothing: 1.77, 2.68 and 1.20 at 20 ms, and 1.39, 1.65 and 1.48 at 52. It is `alternatives/fetches-two-to-a-stream.patch`.
+- **Reading back beside the link** leaves 38 MB of 1,001 to be read after the last write, where it was about 900.
 
 ## The rules for uneven hosts, and the wrong guesses
 
@@ -66,4 +81,7 @@ A chunk that lies at the source twice is hashed at once, since the copy may read
 
 ## What stands in the way
 
-STANDS
+- **In `wide_site move` the copy keeps up with the write,** at about 70 of 80 MB/s, and the write alone takes 1.2 times the limit. The rest is 2.7 s until the first chunk has been written and copied, and 3.5 s after the last write.
+  That tail is one or two sources with a backlog. Nodes write to whichever server takes data fastest, and not to the one with least to send, and only a chunk's holder can send it. Holding writes back at a server with a backlog was not tried.
+- **At 52 ms this is no faster than the baseline.** A first copy starts with three streams, and needs about 1.3 s to reach its rate.
+- **Small chunks cost their target 40 core-s/GB,** or about 1.5 ms each. They were read back four to a turn of a thread, and are now up to 128, which was not measured alone. Each is still a read of its own, where one would do for a pack's neighbours.

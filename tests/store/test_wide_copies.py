@@ -197,7 +197,7 @@ async def test_a_pull_that_was_slow_on_its_way_does_not_fetch_again_what_has_com
             if len(held) == 2:
                 held[0].set()
             await turn.wait()
-            await asyncio.sleep(request.missed_ago_s)
+            await asyncio.sleep(request.missed_ago_s % LIMIT_S)  # as long again as its search took
         holders = await pull(puller, request)
         for turn in held[1:] if not request.are_manifests else ():
             turn.set()

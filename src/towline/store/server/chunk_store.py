@@ -178,7 +178,7 @@ class ChunkStore:
         checks itself, that also takes `afresh`. `leaves_to_copy` is as in `Claim`.
         """
         sizes: dict[Digest, int] = {}
-        unhashed: set[Digest] = set()
+        unhashed: dict[Digest, int] = {}
         since_s = now_s() - hashed_within_s
 
         async def check(batch: Sequence[Digest], *, may_defer: bool = False) -> None:
@@ -191,7 +191,7 @@ class ChunkStore:
                 is_trusted = self.inspector.is_trusted(row, since_s, afresh=afresh)
                 is_trusted |= ages_s.get(row.digest, math.inf) < hashed_within_s
                 if may_defer and not is_trusted:
-                    unhashed.add(row.digest)
+                    unhashed[row.digest] = row.plausible_size
                     return None
                 return self.inspector.check(row, stamps, must_read=not is_trusted or row.digest in self._unreadable)
 
@@ -201,7 +201,7 @@ class ChunkStore:
         living = [digest for digest in digests if digest not in self.table.dying]
         await for_each(batches(living, _ROWS_AT_ONCE), lambda batch: check(batch, may_defer=True), 4)
         if unhashed:
-            in_order = [digest for digest in living if digest in unhashed]
+            in_order = {digest: unhashed[digest] for digest in living if digest in unhashed}
             left = await self.verifier.run(in_order, check, leaves_to_copy=leaves_to_copy)
             await for_each(batches(left, _ROWS_AT_ONCE), check, 4)
         return sizes

@@ -13,9 +13,10 @@ from dataclasses import dataclass
 from towline.host.clock import now_s
 from towline.host.tasks import Wakeup, together
 from towline.protocol.base import Digest
+from towline.store.api import MAX_CHUNK_BYTES
 
 _READERS = 6  # for one request; twice as many in all, which leaves threads for other work
-_CHUNKS_AT_ONCE = 4
+_CHUNKS_AT_ONCE, _MOST_SMALL_CHUNKS = 4, 128  # for one turn of a thread
 _COPY_PAUSE_S = 0.2  # after a copy that is not waited for has read one of them
 
 
@@ -47,10 +48,19 @@ class Verifier:
                     self._finished.notify()
 
     async def run(
-        self, digests: list[Digest], verify: Callable[[Sequence[Digest]], Awaitable[None]], *, leaves_to_copy: bool
+        self, sizes: dict[Digest, int], verify: Callable[[Sequence[Digest]], Awaitable[None]], *, leaves_to_copy: bool
     ) -> list[Digest]:
         """Calls `verify` on the chunks, and returns the ones that it skipped because a copy has hashed them."""
-        work = _Work(dict.fromkeys(digests), [], math.inf if leaves_to_copy else -math.inf)
+        work = _Work(dict.fromkeys(sizes), [], math.inf if leaves_to_copy else -math.inf)
+
+        most = min(max(len(sizes) // _READERS, _CHUNKS_AT_ONCE), _MOST_SMALL_CHUNKS)
+
+        def take_next() -> list[Digest]:
+            taken, room_bytes = list[Digest](), _CHUNKS_AT_ONCE * MAX_CHUNK_BYTES
+            while work.pending and room_bytes >= MAX_CHUNK_BYTES and len(taken) < most:
+                taken.append(work.pending.popitem()[0])
+                room_bytes -= sizes[taken[-1]]
+            return taken
 
         async def read() -> None:
             while work.pending:
@@ -58,11 +68,11 @@ class Verifier:
                     await self._finished.until(lambda: not work.pending, None if leaves_to_copy else wait_s)
                     continue
                 async with self._readers:  # from the end, since a copy begins at the start
-                    await verify([work.pending.popitem()[0] for _ in range(min(_CHUNKS_AT_ONCE, len(work.pending)))])
+                    await verify(take_next())
 
         self._under_way.append(work)
         try:
-            await together(read() for _ in range(min(_READERS, math.ceil(len(digests) / _CHUNKS_AT_ONCE))))
+            await together(read() for _ in range(min(_READERS, math.ceil(len(sizes) / _CHUNKS_AT_ONCE))))
         finally:
             self._under_way.remove(work)
         return work.left_to_copies

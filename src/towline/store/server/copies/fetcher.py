@@ -9,8 +9,7 @@ import asyncio
 import contextlib
 import itertools
 import math
-from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Sequence
 
 from towline.host.clock import now_s
 from towline.protocol.base import Digest
@@ -18,26 +17,24 @@ from towline.protocol.carrying import Carried, Way
 from towline.protocol.store import Awaited, Fetch, Fetched, WarmUp
 from towline.protocol.transfers import Bulk, Urgency
 from towline.store.api import StoreError
-from towline.store.connections import IDLE_S, Lane
+from towline.store.connections import IDLE_S
 from towline.store.fleet import Fleet
 from towline.store.pack import most_bytes_for
 from towline.store.remote import Server
 from towline.store.server.chunk_store import ChunkStore
 from towline.store.server.copies.carriers import Carrier, Carriers
 from towline.store.server.copies.dealer import nearness
-from towline.store.server.copies.loads import Route
 from towline.store.server.inspection import TRUSTED_S
 from towline.store.server.own_packs import CarriedPack, OwnPack, OwnPacks
 from towline.store.wire import Chunks, Take, fit_messages
 
-_LEAST_STREAMS, _CARRIER_STREAMS = 4, 2
+_CARRIER_STREAMS = 2
 _WARM_STREAMS, _LEAST_WARM_STREAMS, _MOST_WARM_STREAMS = 8, 2, 4  # of a whole site, and of one pair of hosts
 
 
 class Fetcher:
-    def __init__(self, fleet: Fleet, store: ChunkStore, packs: OwnPacks, route_from: Callable[[str], Route]) -> None:
-        self._fleet, self._store, self._packs, self._route_from = fleet, store, packs, route_from
-        self._lanes: dict[object, Counter[Lane]] = {}  # by copy and source, each with its number of fetches
+    def __init__(self, fleet: Fleet, store: ChunkStore, packs: OwnPacks) -> None:
+        self._fleet, self._store, self._packs = fleet, store, packs
         self.carriers = Carriers(fleet.network.silence_s, fleet.background)
         self._open: dict[object, OwnPack] = {}  # by copy, source and carrier
         self._unsealed: dict[str, tuple[OwnPack, asyncio.Task[StoreError | None]]] = {}
@@ -115,8 +112,7 @@ class Fetcher:
                 arrived = await pack.fetch(way, list(request.sizes))
                 fetched = Fetched(arrived=[digest for digest in request.sizes if digest in arrived])
             else:
-                with self._lane_for(request) as lane:
-                    fetched = await _get(request, source, list(request.sizes), pack.write, in_parts=True, lane=lane)
+                fetched = await _get(request, source, list(request.sizes), pack.write, in_parts=True)
         fetched.pack = pack.name
         return fetched
 
@@ -154,29 +150,11 @@ class Fetcher:
             raise StoreError(str(error), error.code)
         return not error
 
-    @contextlib.contextmanager
-    def _lane_for(self, request: Fetch) -> Iterator[Lane]:
-        """Beyond a few streams, fetches go two to a stream. That one then never idles, and no other is dialled.
 
-        Not on a paced link, where a fetch that waits for its turn would hold up the next.
-        """
-        lanes = self._lanes.setdefault(key := (request.copy, request.site, request.server), Counter())
-        is_pipelined = len(lanes) >= _LEAST_STREAMS and not self._route_from(request.site).paced_streams
-        lanes[lane := next((each for each, count in lanes.items() if is_pipelined and count == 1), Lane())] += 1
-        try:
-            yield lane
-        finally:
-            lanes -= Counter([lane])
-            if not lanes:
-                del self._lanes[key]
-
-
-async def _get(
-    request: Fetch, source: Server, digests: list[Digest], keep: Take, *, in_parts: bool, lane: Lane | None = None
-) -> Fetched:
+async def _get(request: Fetch, source: Server, digests: list[Digest], keep: Take, *, in_parts: bool) -> Fetched:
     arrived: dict[Digest, int] = {}
     try:
-        await source.copy(digests, request.urgency, arrived, keep, in_parts=in_parts, lane=lane)
+        await source.copy(digests, request.urgency, arrived, keep, in_parts=in_parts)
     except StoreError as error:
         return Fetched(arrived=list(arrived), failure=str(error))
     return Fetched(arrived=list(arrived), lacking=[digest for digest in digests if digest not in arrived])
