@@ -78,8 +78,8 @@ With one gateway frozen (`benchmarks.frozen_gateway 2`, loaded), twelve submissi
 
 ## Sending requests ahead
 
-A `Lane` lets calls share a stream, with each request sent before the last is answered. A trial put every second fetch of a copy on a lane (`benchmarks.copies`, 1.9 GB, two hosts, 400 MB/s, loaded).
-It took 1.19 and 1.27 times the link's time against 1.20 and 1.19 at 20 ms, and 1.37 and 1.49 against 1.37 and 1.39 at 52 ms. Several streams already cover each other's round trips, so lanes save only dials. Copies use them for that, beyond a few streams.
+A `Lane` let calls share a stream, with each request sent before the last is answered. A trial put every second fetch of a copy on a lane (`benchmarks.copies`, 1.9 GB, two hosts, 400 MB/s, loaded).
+It took 1.19 and 1.27 times the link's time against 1.20 and 1.19 at 20 ms, and 1.37 and 1.49 against 1.37 and 1.39 at 52 ms. Several streams already cover each other's round trips, so lanes save only dials. A second trial, in the copies' own code, gained nothing either, so [lanes were removed](alternatives/requests-sent-ahead.patch).
 
 ## What stands in the way of 2 core-s/GB
 

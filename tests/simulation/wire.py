@@ -24,7 +24,6 @@ class Wire:
         self._chunks: Sequence[bytes] = ()
         self.roster: Roster | None = None
         self._disk_state = disk_state
-        self._sent_ahead = 0
         self.is_closed = False
         self.silent_since_s = math.inf  # it sends nothing while it works, so its silence tells nothing
 
@@ -40,16 +39,8 @@ class Wire:
 
     leave = close
 
-    def send_ahead(self, request: object, ticket: str | None = None) -> bool:
-        self._sent_ahead += 1
-        self._send(request, (), ticket=ticket)
-        return True
-
     async def call(self, request: object, chunks: Sequence[Data], take: Take, ticket: str | None = None) -> Header:
-        if self._sent_ahead:
-            self._sent_ahead -= 1
-        else:
-            self._send(request, chunks, ticket=ticket)
+        self._send(request, chunks, ticket=ticket)
         while True:
             if (header := await self.next_request(0.0)).sizes:
                 take(await self.read_chunks(header))

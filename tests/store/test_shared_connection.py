@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import functools
 import os
 import random
 import socket
@@ -19,7 +18,6 @@ from towline.protocol.base import Message
 from towline.protocol.identity import Identity
 from towline.protocol.store import BULK_BYTES
 from towline.store.api import StoreError, digest_of
-from towline.store.connections import Lane
 from towline.store.remote import Server
 from towline.store.server.shared_connection import AnsweringEnd, LargeReplies
 from towline.store.server_list import ServerList
@@ -35,7 +33,6 @@ class Ask(Message):
     waits: bool = False
     chunk_bytes: int = 0
     padding: bytes = b""
-    in_parts: bool = False
 
 
 def links(silence_s, is_shared):
@@ -256,39 +253,3 @@ async def test_a_caller_that_breaks_the_rules_is_cut_off(store, frames):
 async def test_a_caller_that_reads_no_replies_is_cut_off(store):
     await serve_raw(store, [frame_of(("call", number, Ask(chunk_bytes=200_000))) for number in range(40)], 0.2)
     assert len(store.asked) == 40
-
-
-@pytest.mark.parametrize("padding_bytes", [0, 900_000], ids=["short requests", "more than a socket holds"])
-async def test_a_lane_answers_its_calls_in_order_on_one_stream(store, padding_bytes):
-    lane, arrived, names = Lane(), [], [*"abcde"]
-    ask = functools.partial(Ask, chunk_bytes=1 << 20, padding=bytes(padding_bytes), in_parts=True)
-    await asyncio.gather(*(store.server.stream(ask(name=name), arrived.extend, lane) for name in names))
-    assert arrived == [digest_of(chunk_of(name, 1 << 20)) for name in names]
-    assert (store.dials, store.server.connections.count_idle()) == (["stream"], 1)
-
-
-async def test_a_lane_sends_the_next_request_before_the_last_is_answered(store):
-    near, far = links(60.0, False)
-    store.server.connections.give_back(Wire(near))
-    lane, arrived = Lane(), []
-    calls = [asyncio.create_task(store.server.stream(Ask(name=name), arrived.extend, lane)) for name in "ab"]
-    with contextlib.closing(Wire(far)) as wire:
-        names = [decode((await wire.next_request(600)).body, Ask).name for _ in calls]
-        for name in names:
-            await wire.reply(None, [name.encode()])
-        await asyncio.gather(*calls)
-    assert arrived == [digest_of(b"a"), digest_of(b"b")]
-
-
-@pytest.mark.parametrize("cancelled", [0, 1])
-async def test_a_call_outlives_another_of_its_lane(store, cancelled):
-    lane, arrived = Lane(), []
-    asks = [Ask(name=name, waits=True, chunk_bytes=10, in_parts=True) for name in "ab"]
-    calls = [asyncio.create_task(store.server.stream(ask, arrived.extend, lane)) for ask in asks]
-    await store.has_been_asked(1)
-    calls.pop(cancelled).cancel()
-    del asks[cancelled]
-    await store.has_been_asked(2)
-    store.release(*"ab")
-    await calls[0]
-    assert arrived == [digest_of(chunk_of(asks[0].name, 10))] and not store.server.is_suspect()

@@ -1,4 +1,4 @@
-"""The streams (`wire.py`) that are kept open to one store server, and the lanes that keep a stream busy.
+"""The streams (`wire.py`) that are kept open to one store server. Each carries one call at a time.
 
 A new one takes several round trips, and as much CPU as tens of megabytes that an open one carries. So a caller that
 finds none idle takes whichever comes first: a new one, or one that another caller has finished with. Only a few are
@@ -6,11 +6,9 @@ dialled at a time, and only while somebody still waits.
 """
 
 import asyncio
-import contextlib
 import math
 from collections import deque
-from collections.abc import AsyncIterator, Awaitable, Callable
-from dataclasses import dataclass, field
+from collections.abc import Awaitable, Callable
 
 from towline.host.clock import now_s
 from towline.host.tasks import Tasks
@@ -106,56 +104,3 @@ class Connections:
             if not turn.done():
                 return turn
         return None
-
-
-class StreamClosed(ConnectionError):
-    """The stream was closed at this end, as when another call of the lane fails. That says nothing of the server."""
-
-
-@dataclass
-class _Run:
-    """The calls of a lane that follow each other on one stream."""
-
-    wire: Wire
-    connections: Connections
-    order: asyncio.Lock = field(default_factory=asyncio.Lock)
-    calls: int = 0
-    unsent_calls: int = 0  # those whose request did not leave whole ahead of its turn
-
-
-class Lane:
-    """Calls that are given the same lane, and that overlap, share one stream, which then never waits for a request.
-
-    Each request leaves at once, and they are answered in order. The stream is kept for others when the last has ended.
-    """
-
-    def __init__(self) -> None:
-        self._taking = asyncio.Lock()
-        self._run: _Run | None = None
-
-    @contextlib.asynccontextmanager
-    async def turn(self, connections: Connections, request: object, ticket: str | None = None) -> AsyncIterator[Wire]:
-        """Enter it to make the call, which has no chunks. Raises OSError."""
-        async with self._taking:
-            run = self._run
-            if not (run and run.calls and run.connections is connections and not run.wire.is_closed):
-                run = self._run = _Run(await connections.take(), connections)
-        run.calls += 1
-        is_unsent = False
-        try:
-            is_unsent = bool(run.unsent_calls) or not run.wire.send_ahead(request, ticket)
-            run.unsent_calls += is_unsent
-            async with run.order:
-                if run.wire.is_closed:
-                    raise ConnectionError
-                yield run.wire
-        except BaseException as error:
-            if run.wire.is_closed and isinstance(error, OSError):
-                raise StreamClosed(f"the stream to {run.wire.peer} was closed here") from None
-            run.wire.close()
-            raise
-        finally:
-            run.calls -= 1
-            run.unsent_calls -= is_unsent
-            if not (run.calls or run.wire.is_closed):
-                connections.give_back(run.wire)

@@ -28,7 +28,7 @@ from towline.protocol.delivery import ReadInPlace
 from towline.protocol.store import BULK_BYTES, Get, GetThrough, Roster
 from towline.protocol.transfers import Bulk, Urgency
 from towline.store.api import Data, StoreError
-from towline.store.connections import Connections, Lane, StreamClosed
+from towline.store.connections import Connections
 from towline.store.hung_gateways import HungGatewayWatch
 from towline.store.server_list import ServerList
 from towline.store.shared_connection import KeptConnection, SharedConnection, encode, small_size
@@ -62,7 +62,6 @@ class _Call:
     request: Message
     chunks: Sequence[Data] = ()
     take: Take = _drop
-    lane: Lane | None = None
     needs_stream: bool = False
     is_fresh: bool = False  # it dials a stream of its own
     takes_oldest: bool = False  # of the idle streams
@@ -299,11 +298,7 @@ class Server:
             call.take(chunks)
 
         if self._copies_cross_link and isinstance(request, Get) and request.digests:
-            return await self._fetch_across_link(request, take, call.lane, ticket)
-        if call.lane and not is_last_try:
-            with contextlib.suppress(StreamClosed):
-                async with call.lane.turn(connections, request) as wire:
-                    return await wire.call(request, (), take)
+            return await self._fetch_across_link(request, take, ticket)
         wire = await (self._dial() if call.is_fresh else connections.take(oldest=call.takes_oldest))
         if watch := None if is_last_try else self._gateway_watch:
             watch.begin(wire)
@@ -319,14 +314,22 @@ class Server:
             connections.give_back(wire)
         return answer
 
-    async def _fetch_across_link(self, request: Get, take: Take, lane: Lane | None, ticket: str | None) -> Header:
+    async def _fetch_across_link(self, request: Get, take: Take, ticket: str | None) -> Header:
         """See `stragglers.py`. A call whose connection is closed ends only once `take` is no longer running."""
         for tries_left in reversed(range(_MOST_CONNECTIONS_TRIED)):
-            own_lane = lane if lane and tries_left else Lane()
-            with contextlib.suppress(*[StreamClosed] * bool(tries_left)):
-                async with own_lane.turn(self._connections_of(request), request, ticket) as wire:
-                    with WatchedFetch(self._paces[request.urgency], take, wire, may_end=bool(tries_left)) as fetch:
-                        return await wire.call(request, (), fetch.take, ticket)
+            connections = self._connections_of(request)
+            wire = await connections.take()
+            try:
+                with WatchedFetch(self._paces[request.urgency], take, wire, may_end=bool(tries_left)) as fetch:
+                    answer = await wire.call(request, (), fetch.take, ticket)
+            except BaseException as error:
+                wire.close()
+                if not (fetch.was_ended and isinstance(error, OSError)):
+                    raise
+            else:
+                if not fetch.was_ended:
+                    connections.give_back(wire)
+                return answer
         raise AssertionError
 
     async def _ask(self, call: _Call) -> Header:
@@ -373,20 +376,13 @@ class Server:
         await self._ask(_Call(request, (), found.update))
         return found
 
-    async def stream(self, request: Message, take: Take, lane: Lane | None = None) -> None:
+    async def stream(self, request: Message, take: Take) -> None:
         """`take` is called as in `Wire.call`, and may be given one twice."""
-        is_bulk = lane is not None or (isinstance(request, Get) and request.urgency is not None)
-        await self._ask(_Call(request, (), take, lane, needs_stream=is_bulk))
+        is_bulk = isinstance(request, Get) and request.urgency is not None
+        await self._ask(_Call(request, (), take, needs_stream=is_bulk))
 
     async def copy(
-        self,
-        digests: list[Digest],
-        urgency: Urgency | None,
-        arrived: dict[Digest, int],
-        keep: Take,
-        *,
-        in_parts: bool,
-        lane: Lane | None = None,
+        self, digests: list[Digest], urgency: Urgency | None, arrived: dict[Digest, int], keep: Take, *, in_parts: bool
     ) -> None:
         """Gives `keep` each chunk once. A server that sends too few has found its copies damaged."""
         asked, wrong = set(digests), set[Digest]()
@@ -397,10 +393,10 @@ class Server:
             arrived.update((digest, len(data)) for digest, data in new.items())
             keep(new)
 
-        await self.stream(Get(digests=digests, urgency=urgency, unchecked=True, in_parts=in_parts), take, lane)
+        await self.stream(Get(digests=digests, urgency=urgency, unchecked=True, in_parts=in_parts), take)
         if wrong:
             rest = [digest for digest in digests if digest not in arrived]
-            await self.stream(Get(digests=rest, urgency=urgency, in_parts=in_parts), take, lane)
+            await self.stream(Get(digests=rest, urgency=urgency, in_parts=in_parts), take)
 
     async def get(self, digests: list[Digest], urgency: Urgency | None = None) -> Chunks:
         return await self.fetch(Get(digests=digests, urgency=urgency))

@@ -1,4 +1,4 @@
-"""A stream: large requests and replies on one link, one exchange at a time. The next requests may be sent ahead.
+"""A stream: large requests and replies on one link, one exchange at a time.
 
 Copying, encrypting and hashing happen in threads, so that bulk data never holds up the caller's event loop. Small calls
 go by `shared_connection.py`.
@@ -16,7 +16,6 @@ import socket
 import struct
 import threading
 import time
-from collections import deque
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from typing import Annotated, Any, Protocol, TypeVar
 
@@ -102,7 +101,6 @@ class Wire:
         self._busy: asyncio.Future[Any] | None = None
         self.is_closed = False
         self._disk_state, self._lag_s, self._hung_s = disk_state, 0.0, 0.0
-        self._ahead: deque[memoryview] = deque()  # what the socket has not taken of each request that was sent ahead
         self.roster: Roster | None = None
         timeout = struct.pack("ll", *divmod(int(link.silence_s * 1e6), 1_000_000))
         for option in (socket.SO_RCVTIMEO, socket.SO_SNDTIMEO):
@@ -149,14 +147,6 @@ class Wire:
         self._busy = None
         return result
 
-    def send_ahead(self, request: object, ticket: str | None = None) -> bool:
-        """Sends a request without chunks, while earlier ones are being answered. `call` follows in the same order.
-
-        Returns whether it has left whole. If not, send no other until its `call` has ended.
-        """
-        self._ahead.append(unsent := self._send_at_once(request, (), ticket))
-        return not unsent
-
     async def call(self, request: object, chunks: Sequence[Data], take: Take, ticket: str | None = None) -> Header:
         """`take` is given the chunks of each part and of the reply. It may block only if the request is `in_parts`."""
 
@@ -179,13 +169,9 @@ class Wire:
             begin()
             return receive(self._read_header())
 
-        if self._ahead:
-            unsent = self._ahead.popleft()
-        elif sum(map(len, chunks)) > _ON_LOOP_BYTES or len(chunks) > MAX_CHUNKS:
+        if getattr(request, "in_parts", False) or sum(map(len, chunks)) > _ON_LOOP_BYTES or len(chunks) > MAX_CHUNKS:
             return await self._in_thread(lambda: exchange(send))
-        else:
-            unsent = self._send_at_once(request, chunks, ticket)
-        if unsent or getattr(request, "in_parts", False):
+        if unsent := self._send_at_once(request, chunks, ticket):
             return await self._in_thread(lambda: exchange(lambda: self._write(unsent)))
         self.silent_since_s = now_s()
         if not await self._await_header(self.silence_s):
