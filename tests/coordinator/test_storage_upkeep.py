@@ -77,7 +77,8 @@ def test_the_older_checkpoint_makes_room_only_while_the_newest_is_safe_and_nobod
     if obstacle == "somebody fetches it":
         scene.ask(api.Pin(id=job, root=older.root, for_s=100))
     elif obstacle:
-        first, second = scene.stores.servers["a"]
+        parts = set(scene.stores.contents[newest.root].chunks)  # a copy goes to whichever servers are free
+        first, second = sorted(scene.stores.servers["a"], key=lambda each: -len(parts & each.disk.chunks.keys()))
         first.stop(60)
         if obstacle == "a part of it is":
             second.disk.full_until_s = scene.kernel.now_s + 60  # or a repair would make the copy whole there
