@@ -1,4 +1,4 @@
-"""Each of the README's known issues has a test here, until its fix brings a proper one."""
+"""Each known issue has a test here, until its fix brings a proper one."""
 
 import functools
 from pathlib import Path
