@@ -66,6 +66,15 @@ def test_a_programs_own_imbalance_moves_nothing(members, ranks, work):
     assert finish(scene, jobs) == ({"completed"}, {}) and not moves(scene, jobs)
 
 
+def test_a_sibling_that_has_cleared_a_node_still_does_so_after_its_own_end():
+    scene = scene_with(nodes=6)
+    scene.work_of = lambda _, rank, step: 2 if rank == 3 and step > 50 else 1
+    first, last = submit_members(scene, 2, ranks=4, steps=150, checkpoint_every_s=1000)
+    scene.until(lambda: len(scene.gangs) == 2 and min(gang.steps for gang in scene.gangs) > 110, step_s=1)
+    scene.ask(api.Cancel(ids=[first]))
+    assert finish(scene, [last]) == ({"completed"}, {}) and not moves(scene, [last])
+
+
 def test_an_imbalance_that_looks_just_like_a_slow_node_is_tried_elsewhere_once_and_the_node_is_cleared():
     scene = scene_with(nodes=6)
     scene.work_of = lambda _, rank, step: 2 if rank == 3 and step > 50 else 1

@@ -62,6 +62,7 @@ class _History:
     recent: deque[_Sample] = field(default_factory=lambda: deque(maxlen=MEASUREMENTS))  # in a row, on its present nodes
     past: list[_Sample] = field(default_factory=list)  # oldest first
     left_at: _Sample | None = None  # what it measured when it was last told to leave
+    witnesses: list[_Sample] = field(default_factory=list)  # siblings that it was last judged by, in case they end
     is_uneven: bool = False  # a move has gained nothing
 
     @property
@@ -153,7 +154,9 @@ class SlowNodes:
         slow, costs = set[int]().union(*(_laggards(present, each) for each in faster)), present.costs_on(present.nodes)
         if len(present.nodes) == 1 and _is_slow_alone(present, past, siblings):
             slow = {0}
-        for sibling in self._of_siblings(job, present, lambda theirs: theirs.proven) if slow else ():
+        proven = list(self._of_siblings(job, present, lambda theirs: theirs.proven)) if slow else []
+        history.witnesses = proven[:MOST_SIBLINGS] or history.witnesses
+        for sibling in proven or history.witnesses:
             theirs = sibling.costs_on(present.nodes)
             slow = {node for node in slow if not _are_alike(costs[node], theirs[node])}
         return slow
@@ -184,3 +187,4 @@ class SlowNodes:
             self._histories.pop(job.id, None)
         elif isinstance(transition.event, events.RanksGone) and (history := self._histories.get(job.id)):
             history.recent.clear()
+            history.witnesses.clear()
