@@ -52,7 +52,7 @@ Simulated, as the last and the mean end over the servers' least time. The tail i
 The second was kept, with 15%. A first trial that fails by noise is what costs most, so trials are frequent. At least three places in place of two also helped slow writers
 (1.13 against 1.29), but then two cuts always shared one server, and the last of three old members missed its kill.
 
-The order holds only if the first transfer has a request waiting whenever a place comes free. So a node keeps three requests open on a site with one or two servers.
+The order holds only if the first transfer has a request waiting whenever a place comes free. So a node keeps three requests open at each server of a site with up to three.
 
 ## The storm of 16 members on 8 hosts
 
@@ -66,6 +66,18 @@ All are saved, where 10 were killed. The last ran again after 37 s, and the card
 
 The wrong guess was that those repeats explain why the site wrote 1.3 times the state. Demoting them left that figure as it was. It is 18 MB of libraries in each member's first cut, which all 16
 look for at the same moment and none finds. For the bytes that were really written, the cards need 17 s.
+
+## A storm through slow servers
+
+A model checking the promises found that six cuts of 81 MB through three servers of 6 MB/s saved one or two, where four fit, and two through one server of 18 MB/s. The simulated hardware had missed it,
+since its servers began with no history.
+
+- Quick uploads had taught the window that a request is overdue after 1 s. All four first places then were, more were given out, and the first cut went last as stalled.
+  A request is now overdue only if others have passed it, or after 4 s. With that, and three requests a server on a site of up to three, the servers' logs showed the order holding, and two were saved. Without it, none was.
+- In that run a third cut stood nearly done for 6 s with no request ending. It was probably a stalled stream whose repeat waited for all others. A repeat now does so only while its cut has a request in some line.
+- With one server a request carried up to 32 MB, which no dearer cut can overtake. A rescue's is now bounded as elsewhere.
+
+The last two changes were tested on simulated hardware only, or not at all for their gain.
 
 ## A shared file system
 

@@ -242,22 +242,37 @@ def test_periodic_work_keeps_only_a_short_queue_and_urgent_work_passes_it(simula
     simulate(run())
 
 
-def test_a_repeated_request_gets_only_a_place_that_nobody_else_wants(simulate):
-    site, window = Site(1, 0), Window(1)
+@pytest.mark.parametrize("is_first_in_line", [False, True])
+def test_a_repeated_request_waits_for_all_others_while_the_first_may_only_be_in_line(simulate, is_first_in_line):
+    site, here, there = Site(1, 0), Window(1), Window(1)
     dear, cheap = (
         site.servers[0].line.write(Hold(str(worth_s)), Urgency.RESCUE, Priority(None, worth_s, 10**9))
         for worth_s in (9, 1)
     )
 
     async def run():
-        first = await window.enter(dear)
-        repeat, usual = map(asyncio.create_task, (window.enter(dear, Kind.REPEAT), window.enter(cheap)))
-        await asyncio.sleep(0)
-        first.leave()
-        second = await usual
-        assert not repeat.done()
-        second.leave()
-        await repeat
+        busy = await here.enter(cheap)
+        if is_first_in_line:
+            await there.enter(cheap)
+        _, repeat, usual = map(
+            site.background.start, (there.enter(dear), here.enter(dear, Kind.REPEAT), here.enter(cheap))
+        )
+        await asyncio.sleep(0.01)
+        busy.leave()
+        await asyncio.sleep(0.01)
+        assert (usual.done(), repeat.done()) == (is_first_in_line, not is_first_in_line)
+
+    simulate(site.run(run()))
+
+
+def test_requests_that_are_all_slow_are_not_taken_for_hung_after_quick_ones(simulate):
+    site = Site(1, 1000)
+
+    async def run():
+        await site.put("inputs", 80, 40, streams=1)
+        site.servers[0].card.mb_s, began_s = 6, clock.now_s()
+        await asyncio.gather(*(site.put(str(at), 24, 1000, worth_s=9 - at) for at in range(6)))
+        assert site.ended_s["0"] - began_s < 2 * 4  # it needs 4 s, and with equal shares 24
 
     simulate(site.run(run()))
 

@@ -79,8 +79,10 @@ class _Pace:
 
 
 class Streams:
-    def __init__(self, fleet: Fleet, site: str, put: Callable[[Server, Chunks, bool], Awaitable[None]]) -> None:
-        self._fleet, self._site, self._put = fleet, site, put
+    def __init__(
+        self, fleet: Fleet, site: str, put: Callable[[Server, Chunks, bool], Awaitable[None]], is_rescue: bool = False
+    ) -> None:
+        self._fleet, self._site, self._put, self._is_rescue = fleet, site, put, is_rescue
         self._waiting: deque[_Block] = deque()  # bounded by the callers
         self._requests: dict[_Request, asyncio.Task[StoreError | None]] = {}
         self._offered_bytes, self._began_s = 0, now_s()
@@ -138,14 +140,18 @@ class Streams:
         return sum(request.server is server for request in self._requests)
 
     def _request_s(self) -> float:
-        if len(self._fleet.servers(self._site)) == 1:  # no other could take what it leaves
+        """A lone server needs no limit, except among rescues: a dearer one cannot overtake a request that has begun."""
+        if len(self._fleet.servers(self._site)) == 1 and not self._is_rescue:
             return math.inf
         return max(_REQUEST_S, _REQUEST_SHARE * (now_s() - self._began_s))
 
     def _depth(self, server: Server, width: int) -> int:
-        """A server gives a free place to the next in line that has a request waiting, so a cut always keeps a few."""
+        """A server gives a free place to the next in line that has a request waiting, so a cut keeps one waiting.
+
+        Not so with many slow servers, whose places it could take without being able to fill them.
+        """
         is_prompt = (pace := self._paces.get(server)) and pace.took_s < self._request_s()
-        return _PROMPT_DEPTH if is_prompt else math.ceil(_PROMPT_DEPTH / width) if pace else 1
+        return _PROMPT_DEPTH if is_prompt or (pace and width <= _PROMPT_DEPTH) else 1
 
     def _may_take(self, server: Server, block: _Block) -> bool:
         """While a block is stuck at a hung server, those that have refused it are tried again from time to time."""

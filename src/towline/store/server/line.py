@@ -67,6 +67,13 @@ class Transfer(Standing):
     def is_live(self) -> bool:
         return bool(self.under_way or self.waiting) or now_s() < max(self.used_s, self.heard_s) + _LIVE_S
 
+    @property
+    def is_queued(self) -> bool:
+        """Whether any server of the site has a request of it that waits for its turn."""
+        return bool(self.waiting) or any(
+            each.waiting and now_s() < each.heard_s + _LIVE_S for each in self.shares.values()
+        )
+
     def expect(self, left_bytes: int) -> None:
         """Says how much is still to come, at all servers of the site."""
         self.size_bytes = self.whole_bytes = max(self.done_bytes + left_bytes, 1)

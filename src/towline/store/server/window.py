@@ -5,7 +5,7 @@ time, or more if that raises the rate, as it does when the other end is the slow
 
 - More urgent work does not wait for less urgent work to end, since a gateway may be holding that back.
 - Small transfers pass all others, for up to half of the bytes.
-- A repeat of a request that is late elsewhere goes last in its urgency, since the first may only be in line there.
+- A repeat of a request that is late elsewhere goes last in its urgency, while the first may only be in line there.
 - A request that takes far longer than the others stops counting. A transfer with many of those goes last.
 """
 
@@ -25,6 +25,7 @@ _FIRST_PLACES = 4
 _SMOOTHING = 0.2
 _FULL_BYTES = MAX_CHUNK_BYTES // 8  # a smaller request says nothing of the rate
 _LEAST_OVERDUE_S, _OVERDUE_FACTOR = 1.0, 4
+_ALL_SLOW_S = 4.0  # unless others pass it, a request is overdue only after this: all may be slow together
 _LEAST_SAMPLES, _LEAST_ROUND_S = 4, 0.05
 _PASSING = -1  # in place of the urgency of a small transfer
 
@@ -92,7 +93,7 @@ class Window:
             return place
         given: asyncio.Future[Place] = asyncio.get_running_loop().create_future()
         self._waiting.setdefault((transfer, kind), deque()).append(given)
-        transfer.waiting += 1
+        transfer.waiting += kind is not Kind.REPEAT
         transfer.count(0)
         try:
             self._admit()
@@ -103,7 +104,7 @@ class Window:
             given.cancel()
             raise
         finally:
-            transfer.waiting -= 1
+            transfer.waiting -= kind is not Kind.REPEAT
 
     def _level(self, transfer: Transfer, kind: Kind) -> int:
         may_pass = kind is Kind.SMALL or (transfer.is_small and self._passed_bytes < SMALL_BYTES)
@@ -112,10 +113,13 @@ class Window:
     def _overdue_after_s(self) -> float:
         return max(_LEAST_OVERDUE_S, _OVERDUE_FACTOR * self._usual_s)
 
+    def _is_overdue(self, place: Place) -> bool:
+        is_passed = self._ended - place.ended_before >= 2 * len(self._taken)
+        return now_s() - place.began_s >= max(self._overdue_after_s(), 0.0 if is_passed else _ALL_SLOW_S)
+
     def _has_room(self, level: int) -> bool:
-        since_s = now_s() - self._overdue_after_s()
         rivals = [place for place in self._taken if place.level <= level]
-        counted = sum(place.began_s > since_s for place in rivals)
+        counted = sum(not self._is_overdue(place) for place in rivals)
         return counted < self.places and (len(self._taken) < self.most or len(rivals) < 2 * self.most // 3)
 
     def _give(self, transfer: Transfer, level: int, round_number: int | None) -> Place:
@@ -125,8 +129,7 @@ class Window:
         return place
 
     def _admit(self) -> None:
-        since_s = now_s() - self._overdue_after_s()
-        overdue = Counter(place.transfer for place in self._taken if place.began_s <= since_s)
+        overdue = Counter(place.transfer for place in self._taken if self._is_overdue(place))
 
         def is_stalled(transfer: Transfer) -> bool:
             return overdue[transfer] >= min(self.places, math.ceil(self.most / 4))
@@ -136,7 +139,7 @@ class Window:
             return (
                 is_stalled(transfer),
                 level,
-                key[1] is Kind.REPEAT,
+                key[1] is Kind.REPEAT and transfer.is_queued,
                 transfer.is_small and level != _PASSING,
                 transfer.rank,
             )
@@ -175,7 +178,7 @@ class Window:
         self._admit()
 
     def _measure(self, place: Place, took_s: float) -> None:
-        self._usual_s += _SMOOTHING * (min(took_s, self._overdue_after_s()) - self._usual_s)
+        self._usual_s += _SMOOTHING * (min(took_s, max(self._overdue_after_s(), _ALL_SLOW_S)) - self._usual_s)
         if self._delay_s:
             fitting = (self._ended - place.ended_before) * self._delay_s / took_s
             if fitting > self._fitting or took_s > self._delay_s:  # an idle window says nothing of its limit
