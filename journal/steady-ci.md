@@ -23,7 +23,7 @@ The linters run beside the tests, and the downloads of `scripts/setup` beside ea
 ## Limits on waits
 
 "Fail when nothing has progressed" needs a measure of progress for each of several hundred waits. Raising every limit would have weakened some tests without a word, since a limit of
-60 s also shows that nothing waited out a `patience_s` of 90. So `Patience` subtracts the time in which the kernel kept some task waiting for a processor or a disk. On an idle machine
+60 s also shows that nothing waited out a `patience_s` of 90. So `Patience` subtracts the time in which the kernel kept some task waiting for a processor or a disk, and the time that a virtual machine's host took away, which was up to half. On an idle machine
 each limit is what it was.
 
 A time-out of `pytest-timeout` is an exception, which a task can swallow, and pytest lifts it from a failed test before its fixtures end. So either could hang a run for good.

@@ -1,6 +1,7 @@
 """Limits on waits that a busy machine does not use up."""
 
 import asyncio
+import os
 import subprocess
 import time
 from pathlib import Path
@@ -8,11 +9,17 @@ from pathlib import Path
 MOST_STRETCH = 4
 
 
+def _stolen_s():
+    """From each processor, on average, by the host of a virtual machine."""
+    with open("/proc/stat") as file:
+        return int(file.readline().split()[8]) / os.sysconf("SC_CLK_TCK") / os.cpu_count()
+
+
 def stalled_s():
     """For how long, since it started, this machine has kept some task waiting for a processor or a disk."""
     try:
         lines = (Path("/proc/pressure", kind).read_text().partition("\n")[0] for kind in ("cpu", "io"))
-        return sum(int(line.rpartition("total=")[2]) for line in lines) / 1e6
+        return sum(int(line.rpartition("total=")[2]) for line in lines) / 1e6 + _stolen_s()
     except OSError:  # the kernel does not count it
         return 0.0
 
