@@ -134,6 +134,7 @@ async def spec_of(rig, inputs):
     trees = {"inputs": await uploader.put_directory(inputs), "bundle": await uploader.put_files(member.bundle)}
     await writer.sync()
     member.spec.programs[0].slots_by_node = [SLOTS // NODES] * NODES
+    member.spec.cells.most_ranks = [SLOTS // NODES]  # as the coordinator would choose
     return msgspec.structs.replace(member.spec, **trees)
 
 
