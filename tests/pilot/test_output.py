@@ -73,8 +73,8 @@ async def test_text_is_found_across_chunks_and_stderr_is_cut_short(tmp_path, mon
     stdout, stderr = output.open_pipes(0)
     os.write(stdout, "run ended normally ✓\n".encode())
     os.write(stderr, b"".join(b"line %d\n" % number for number in range(5000)) + b"\xff\n")
-    assert await output.contains("normally ✓", "")
-    assert await output.contains("line 499", "") and not await output.contains("normal", "")
+    assert await output.contains("normally ✓")
+    assert await output.contains("line 499") and not await output.contains("normal")
     assert output.stderr_tail(0).splitlines()[-2:] == ["line 4999", "�"]
     assert len(output.stderr_tail(0).splitlines()) == output_module.TAIL_LINES
     os.close(stdout)
