@@ -63,6 +63,7 @@ With real processes:
   It now asks the kernel whether bytes are coming, and knows that a host with its own gateway would take the same way again. That alone gave 1.40.
 - **Then some runs gave each stream 1.2 MB/s.** The dealer was suspected, and then TCP. It was the gateways' pipes, which shrink to 8 KB once an account has many.
 - **When the pull took over from the offers, every host's fetches doubled,** and those under way were repeated. The copy's urgency had risen, and less urgent fetches did not count. Now only those that a gateway would hold back do not.
+- **An upload still asked only the server that a chunk's hash names.** Inputs that a copy had put on another were sent and stored again. It now looks at the whole site first, as a node's write does.
 
 ## Faults
 

@@ -214,3 +214,16 @@ async def test_a_pull_that_was_slow_on_its_way_does_not_fetch_again_what_has_com
         admin, (root, chunks) = stores.admin(), await write_cut(servers_at(stores, "a"), 1, 4, [1 << 20])
         await asyncio.gather(*(admin.make_durable(root, "b", ["a"]) for _ in range(2)))
         assert fetched == dict.fromkeys(chunks, 1)
+
+
+@pytest.mark.parametrize("servers", [2, 3])
+async def test_an_upload_stores_nothing_again_that_a_copy_has_put_on_any_server(tmp_path, servers):
+    async with Stores(tmp_path, servers=servers, lease_s=LEASE_S) as stores, asyncio.timeout(LIMIT_S):
+        admin, (root, chunks) = stores.admin(), await write_cut(servers_at(stores, "a")[:1], 1, 20, [300_000])
+        await admin.make_durable(root, "b", ["a"])
+        before = await admin.usage("b")
+        writer = stores.client("b").writer("b", Hold.of_upload("again"))
+        for data in [data for data in chunks.values() if len(data) == 300_000]:
+            await writer.put(data)
+        await writer.sync()
+        assert (await admin.usage("b")).stored_bytes == before.stored_bytes

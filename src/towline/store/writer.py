@@ -192,17 +192,16 @@ class SiteWriter:
             await writing
 
     async def _to_own_site(self, chunks: Chunks) -> None:
-        if not self._streams:
-            return await self._spread(self._site, chunks)
         sought = [digest for digest in chunks if digest not in self._surely_new]
-        if not self._is_repeat and sum(len(chunks[digest]) for digest in sought) >= _LEAST_SOUGHT_BYTES:
+        is_claimed_anyway = self._is_repeat or not (self._streams or self._fleet.servers(self._site)[1:])
+        if not is_claimed_anyway and sum(len(chunks[digest]) for digest in sought) >= _LEAST_SOUGHT_BYTES:
             held = await self._claim_where_held(sought)
             chunks = {digest: data for digest, data in chunks.items() if digest not in held}
         if chunks:
-            await self._streams.store(chunks)
+            await (self._streams.store(chunks) if self._streams else self._spread(self._site, chunks))
 
     async def _claim_where_held(self, digests: list[Digest]) -> set[Digest]:
-        """Such as libraries, which every node's first cut has. After any trouble they are only written again."""
+        """Such as libraries, or inputs that a copy has put on any server. After trouble they are only written again."""
         held = set[Digest]()
 
         async def claim(server: Server, share: list[Digest]) -> None:
