@@ -6,6 +6,7 @@ import re
 import signal
 import sys
 import textwrap
+from unittest import mock
 
 import msgspec
 import pytest
@@ -42,6 +43,7 @@ from towline.store.server.inspection import Inspector
 from towline.store.server.marking import Marker
 from towline.store.server.packs import Packs
 from towline.store.server.roots import Roots
+from towline.store.writer import SiteWriter
 
 
 def after(cls, name, change):
@@ -246,9 +248,11 @@ def the_index_cannot_be_read_for_a_while():
 
 
 def the_servers_with_a_root_are_down():
+    """So small a cut would lie on one server, so it is spread over both as an upload is."""
     scene = Scene("ab", compute="b")
-    job = scene.submit(ranks=4, steps=100, checkpoint_every_s=30)
-    scene.until_checkpoints(job, 1)
+    with mock.patch.object(SiteWriter, "_to_own_site", lambda writer, chunks: writer._spread(writer._site, chunks)):
+        job = scene.submit(ranks=4, steps=100, checkpoint_every_s=30)
+        scene.until_checkpoints(job, 1)
     root = scene.record(job).kept[-1].root
     for server in scene.servers_with(root):
         server.stop(30)
