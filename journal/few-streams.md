@@ -39,7 +39,6 @@ for its software, so the last leg starts 5 to 6 s late, and cannot catch up on c
 **A loss that was found and mended.** A request first carried what its server had taken in 0.25 s. Where a commit takes that long, requests never grew past one
 chunk. A cut of 1.6 GB to a single server on a busy disk took 9.1 and 5.3 s, against 5.2 and 3.7 before streams. With a second, or an eighth of the write's age,
 and no limit at a site of one server, 1.2 GB took 4.2 and 6.0 s against 4.1 and 6.7. On an idle machine `benchmarks/store.py` never showed it: 0.30 to 0.37 s against 0.36 to 0.42, in three runs each.
-The limit was then put back for a rescue, since requests of 32 MB could not be overtaken in a storm ([the line](one-line-of-transfers.md)). What that costs on a busy disk was not measured.
 
 **The price.** A chunk may lie on two servers of a site until an audit. A cut that is written again in full, with the same bytes, takes its room again.
 Tests that count files turn repeats off (`changed-tests/`).

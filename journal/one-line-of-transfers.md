@@ -75,9 +75,21 @@ since its servers began with no history.
 - Quick uploads had taught the window that a request is overdue after 1 s. All four first places then were, more were given out, and the first cut went last as stalled.
   A request is now overdue only if others have passed it, or after 4 s. With that, and three requests a server on a site of up to three, the servers' logs showed the order holding, and two were saved. Without it, none was.
 - In that run a third cut stood nearly done for 6 s with no request ending. It was probably a stalled stream whose repeat waited for all others. A repeat now does so only while its cut has a request in some line.
-- With one server a request carried up to 32 MB, which no dearer cut can overtake. A rescue's is now bounded as elsewhere.
 
-The last two changes were tested on simulated hardware only, or not at all for their gain.
+**This storm is still not served well.** The release before saved four of eight through one server. These are the members saved of six, where four fit, at a load of 50 to 95:
+
+| Build | One server | Three servers |
+|---|---|---|
+| Before these changes | 2 | 1, 2, 1 |
+| With them, which is the present build | 3 | 2, 2 |
+| And a rescue's requests to a lone server as small as elsewhere, so that a dearer cut can overtake sooner | 0, 0 | |
+| That, and a gain of 40% needed to serve more at once | 0 | 0 |
+| That, and in its place copies held back while a rescue is late | 0 | 1 |
+| That, and in its place no copy beside the write | 0 | |
+
+All of the last four were wrong guesses, and none was kept. The first run with three servers had a shorter calm, and lacked the change to repeats.
+With small requests, two places carried 5 MB/s of the 18, and each doubling did raise the rate, until 16 places served all six cuts together. The likely reason is that a request
+keeps its place until its commit, which took long on this busy disk, so the card stood idle. The next thing to try is to free the place once the body has arrived.
 
 ## A shared file system
 

@@ -143,17 +143,6 @@ async def test_requests_grow_though_each_commit_is_slow(site_of, servers, commit
     pytest.fail("they stayed small")
 
 
-async def test_a_rescues_requests_to_a_lone_slow_server_stay_small_and_one_always_waits(site_of):
-    site = site_of(1)
-    site.streams = streams.Streams(site, "a", site.put, is_rescue=True)
-    await site.offer(200)
-    for _ in range(4):
-        await site.pass_time(2)
-        site.hosts[0].answer()
-        await site.pass_time(0)
-        assert [len(chunks) for chunks, _ in site.hosts[0].requests] == [1, 1, 1]
-
-
 async def test_a_block_fails_only_once_every_server_has_refused_it(site_of):
     await (site := site_of(6)).offer(1)
     for host in site.hosts:

@@ -79,10 +79,8 @@ class _Pace:
 
 
 class Streams:
-    def __init__(
-        self, fleet: Fleet, site: str, put: Callable[[Server, Chunks, bool], Awaitable[None]], is_rescue: bool = False
-    ) -> None:
-        self._fleet, self._site, self._put, self._is_rescue = fleet, site, put, is_rescue
+    def __init__(self, fleet: Fleet, site: str, put: Callable[[Server, Chunks, bool], Awaitable[None]]) -> None:
+        self._fleet, self._site, self._put = fleet, site, put
         self._waiting: deque[_Block] = deque()  # bounded by the callers
         self._requests: dict[_Request, asyncio.Task[StoreError | None]] = {}
         self._offered_bytes, self._began_s = 0, now_s()
@@ -140,8 +138,7 @@ class Streams:
         return sum(request.server is server for request in self._requests)
 
     def _request_s(self) -> float:
-        """A lone server needs no limit, except among rescues: a dearer one cannot overtake a request that has begun."""
-        if len(self._fleet.servers(self._site)) == 1 and not self._is_rescue:
+        if len(self._fleet.servers(self._site)) == 1:  # no other could take what it leaves
             return math.inf
         return max(_REQUEST_S, _REQUEST_SHARE * (now_s() - self._began_s))
 

@@ -76,7 +76,7 @@ class SiteWriter:
         self._sending: set[asyncio.Future[None]] = set()
         self._failure: StoreError | None = None
         is_own_cut = hold.epoch > 0 and (fleet.network.identity.role, fleet.network.identity.site) == ("proxy", site)
-        self._streams = Streams(fleet, site, self._put_at, urgency == Urgency.RESCUE) if is_own_cut else None
+        self._streams = Streams(fleet, site, self._put_at) if is_own_cut else None
         self._surely_new: set[Digest] = set()  # of the chunks that have yet to be sent
         # A pack is written without a look at what the site has, so each try would store the output once more.
         self._is_repeat = hold.cut >= FINAL_CUT_AGAIN
