@@ -318,9 +318,11 @@ async def test_tries_to_store_an_output_take_its_room_only_once(tmp_path, server
 
         async def store(cut):
             writer = client.writer("a", Hold("1", 1, cut))
-            for data in output:
-                await writer.put(data)
-            await writer.sync()
+            try:
+                for data in output:
+                    await writer.put(data)
+            finally:  # it waits for a failed try's last messages too, which would otherwise race the next try
+                await writer.sync()
 
         await write(client, "a", Hold.of_upload("an old job"), sizes=[1 << 20] * 36)
         for cut in FINAL_CUT, FINAL_CUT_AGAIN, FINAL_CUT_AGAIN:
