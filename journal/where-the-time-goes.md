@@ -63,3 +63,65 @@ The heavy member moved in 84 s, which was 1.51 times plain TCP as measured in th
 
 **The questions,** which 32 cores cannot answer. Does the new planner's simulated 1.11 hold with real ranks on uneven machines? How near to plain TCP does a member of its real weight move?
 And at full size, do copies still stall after the leader and a store host are lost?
+
+**Full size was not run,** since the machine time for it was not left. The second column is the largest run that fitted: it has full size's 45 store hosts and members of 512 ranks, but only
+a fifth of its load. Its leader was killed 317 s after the submission, in the storm, and a store host of Kestrel lost its power 25 s later. Three figures in a cell are for half, 90% and the last.
+
+| | An eighth: 38 members, 2 hosts a site, at `97387ffb` | 65 members, 15 hosts a site, two faults, at `a5d932ba` |
+|---|---|---|
+| Makespan | 643 s | 576 s |
+| The work, by the controls' steps; the makespan over it | 513 s; 1.25 | 481 s; 1.20 |
+| The work, by the median step; the makespan over it | 480 s; 1.34 | 485 s; 1.19 |
+| Jobs that were still on a pilot when it ended | 0 | 0 |
+| First placed: half, 90%, last | 7, 7, 7 s (of 38) | 5, 5, 5 s (of 65) |
+| First started: half, 90%, last | 15, 17, 18 s (of 38) | 14, 17, 18 s (of 65) |
+| First completed: half, 90%, last | 554, 611, 643 s (of 38) | 549, 567, 576 s (of 65) |
+| From a cut until it counts | 5.1, 18.6, 25.5 s (of 56) | 3.1, 4.6, 10.0 s (of 101) |
+| From placed to running again | 4.3, 9.9, 29.0 s (of 50) | 4.7, 7.6, 13.4 s (of 75) |
+| A member's mean seconds | work 512; starting 16; saving 15; queued 13 | work 502; queued 16; starting 15; saving 7 |
+| One job's status: half, 99% | 12, 44 ms | 12, 34 ms |
+| Control machines | busy 6%; idle 91%; stolen 2% | busy 9%; idle 88%; stolen 2% |
+| Store hosts | busy 12%; disk 1%; idle 82%; stolen 5% | busy 8%; idle 89%; stolen 3% |
+| Store hosts: mean MB/s | read 25; received 27; sent 22; written 27 | read 8; received 7; sent 5; written 7 |
+| Store hosts: core-seconds | store 935; mesh 387; process_api 276; kworker 173; site.gateway 109 | store 2627; mesh 1828; process_api 1667; kworker 1055; site.gateway 558 |
+| Computing machines | busy 18%; idle 77%; stolen 6% | busy 23%; idle 72%; stolen 5% |
+| Computing machines: mean MB/s | received 3; sent 4 | received 3; sent 6 |
+| Computing machines: core-seconds | member 13903; pilot 5741; kdamond. 1648; process_api 899; mesh 787 | member 22371; pilot 9321; kdamond. 2253; process_api 1477; mesh 1182 |
+| Mean seconds lost | start 17; stop 8; copy 3; slot 13; restore 6; pauses 11; slow 22; end 1 | start 16; stop 4; slot 16; restore 5; pauses 5; slow 13; end 1 |
+| Results that are right, with the controls' | 39 of 39 | 66 of 66 |
+| In a cut, until `freeze` | 0.6, 2.6, 4.2 s (of 128) | 0.8, 4.0, 5.4 s (of 225) |
+| In a cut, until `root` | 3.6, 11.7, 17.2 s (of 128) | 2.8, 8.0, 9.8 s (of 225) |
+| In a later launch, until `processes` | 5.5, 11.8, 28.8 s (of 400) | 3.8, 6.2, 13.2 s (of 600) |
+
+`mesh` is the machines' tunnel, `process_api` and `kdamond` belong to the virtual machines, and `pilot` is the proxies. In the row of lost seconds, `slow` is the time by which steps exceeded the median step.
+
+**Why the last were last.** At an eighth, the last five each moved twice. They waited 7 to 38 s for slots, took 8 to 32 s to restore, and lost 34 to 62 s to slow steps, probably on the computers that had 13 to 17% of their time stolen.
+The slowest restores were at a third site, where each chunk was searched for by itself; that was mended before the second run (`reading-ahead.md`). In the second run the last five moved once,
+waited 21 to 38 s for slots, and lost 16 to 28 s to slow steps. No copy stalled after the faults: the slowest cut counted in 10 s.
+
+**What stands in the way of 1.12.** The stores are no longer the limit at these sizes, since the hosts are over 80% idle and a member loses 7 to 15 s to saving. What remains is:
+
+- **The wait for a successor is 30 s, and not the 15 that the limit counts.** The rig lists a pilot only 15 s after it has begun, and the agent offers none before that. The review's rig does the same, so it was kept for the comparison.
+  In the storm that left up to 20 of 65 members without slots. Offering a pilot as soon as its proxies have joined is the next thing to try.
+- **The first step comes after 16 s,** of which 5 to 7 are the submission and about 10 the start of 1,024 ranks on 8 cores.
+- **Slow computers.** Nothing moves a member off a machine that is a tenth slower.
+
+### One member of its real weight
+
+| | At `ac5b6f4e`, with no pilot at the target | At `69a6d223` |
+|---|---|---|
+| From the drain until it runs again | It counted after 101 s | **96 s** |
+| Plain TCP on the three legs, GB/s | 3.8, 3.6, 3.1 | 3.6, 3.8, 3.3 |
+| Its time for 138 GB; the move over it | 45 s | 42 s; **2.3** |
+| Its time for the slowest old node's own share | 120 s | 60 s |
+| The write ends | Six nodes by 55 s, and two at 100 | 48 s |
+| The copy's steady rate, GB/s | 2.4 to 2.8 | 1.5 to 1.8 beside the write, and 1.6 to 2.2 after it |
+| It counts, after the last write | 1 s | 44 s |
+| The new ranks run, after it counts | | 3 s |
+| Store hosts: busy; disk; idle; stolen, over the whole run | 9; 0; 87; 3% | 17; 1; 75; 7% |
+| Stores' and gateways' core-s/GB | 8.3 | 8.6 |
+
+- In the first run the rig had drained the target site beforehand, which gave its only pilot back. That run still shows the write, the copy and both read-backs going on together at 0.8 to 0.9 of plain TCP.
+  Two old nodes, with nearly half of their processor time stolen, sent 165 MB/s each and made the whole tail.
+- In the second, whose result was right, **the copy was the limit, at half of the link.** The target's hosts used 1.3 to 1.8 of their 4 cores while they took the copy, read it back and served the new nodes.
+  The cause was not found. The guesses are that one Python process a host cannot do all three at once, or that a few hosts with stolen time held the dealer's fetches. The two runs had different machines, so they do not separate these.
