@@ -52,3 +52,8 @@ A time-out of `pytest-timeout` is an exception, which a task can swallow, and py
 
 With the seed fixed, 380 tests of the simulation were run twice: in opposite orders, and with different allocators. Each ended at the same step and time, and with the same state of its generator.
 Any change to the product still draws new timings, so a simulation can fail after a change that has nothing to do with it. But it then fails in every run.
+
+## How many workers
+
+With 24 workers on 32 cores, the suite alone kept the processors over 90% busy, at a load of 50 to 100. A lab's leases are short, so that is the state in which chance failures come.
+The default is therefore 18, which gives up the aim of 20 minutes for steadiness. The suite needs less work, and not more workers, to get there.
