@@ -57,3 +57,9 @@ Any change to the product still draws new timings, so a simulation can fail afte
 
 With 24 workers on 32 cores, the suite alone kept the processors over 90% busy, at a load of 50 to 100. A lab's leases are short, so that is the state in which chance failures come.
 The default is therefore 18, which gives up the aim of 20 minutes for steadiness. The suite needs less work, and not more workers, to get there.
+
+## How long it takes
+
+With 24 workers, the 7,992 tests took 21 min 21 s on a virtual machine of 32 cores, without set-up. That is one run. Its host took away up to half of the processors' time, and single tests ran beside it.
+Of its 15 failures, none was a limit that had run out. The aim of 20 minutes is not shown, and neither are three passes in a row.
+The costs were recorded in the overloaded run and halved, so they give only the order. The longest tests were not trimmed, and stock's answers other than Slurm's are not kept.
