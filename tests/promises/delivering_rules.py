@@ -36,13 +36,24 @@ def uncleared(record, job, names):
     return [name for name in names if is_working_file(name) and (len(outputs) > 1 or not _PIECE.fullmatch(name))]
 
 
+def was_completed_as_it_is(record, job):
+    """`cancel` does that to a job that only awaits its delivery. Its status must then say that files are missing."""
+    end = next(each for each in record.all("status", job) if each.status["state"] == "completed")
+    was_cancelled = any(each.at_s < end.at_s for each in record.all("cancelling", job))
+    return was_cancelled and (end.status["reason"] or "").startswith("not all of its files have been delivered")
+
+
 def strays_in(record, delivered):
-    """A job completes before its destination is cleared up only if that takes `patience_s`, and it must still come."""
+    """A job completes before its destination is cleared up only if that takes `patience_s`, or if it is cancelled.
+
+    The clearing must still come.
+    """
     job, seen = delivered.job, record.all("status", delivered.job)
     strays = sorted(itertools.filterfalse(_LEDGER.fullmatch, delivered.files.keys() - _matching(delivered).keys()))
     end = next(each for each in seen if each.status["state"] == "completed")
     output = next((each for each in seen if is_delivering(each.status)), end)
-    if any(end.at_s - output.unchanged_until_s > each.patience_s for each in record.all("timing")):
+    is_slow = any(end.at_s - output.unchanged_until_s > each.patience_s for each in record.all("timing"))
+    if is_slow or was_completed_as_it_is(record, job):
         left = [] if record.all("cleared up", job) else uncleared(record, job, strays)
         strays = [name for name in strays if name in left or not is_working_file(name)]
     return list(itertools.filterfalse(_SEALED.fullmatch, strays)) if _may_have_sealed(record, job, end) else strays
@@ -112,7 +123,8 @@ def delivering_breaches(record, submission):
         if wrong := sorted(name for name, each in arrivals if name.startswith("order.") and each != output.get(name)):
             yield 4, f"these files were delivered while open, or from a run that did not count: {wrong}"
         for delivered in record.all("delivered", job):
-            if wrong := sorted(name for name, _ in output.items() - _matching(delivered).items()):
+            wrong = sorted(name for name, _ in output.items() - _matching(delivered).items())
+            if wrong and not was_completed_as_it_is(record, job):
                 yield 4, f"it was shown as completed while its destination lacked {wrong}"
             if strays := strays_in(record, delivered):
                 yield 0, f"its destination was left with {strays}"

@@ -6,7 +6,7 @@ import pytest
 
 from tests.promises.blows import unexplained_exits
 from tests.promises.checker import JobRules
-from tests.promises.delivering_rules import redone_in, repeated_in, strays_in, unfinished_in
+from tests.promises.delivering_rules import redone_in, repeated_in, strays_in, unfinished_in, was_completed_as_it_is
 from tests.promises.legs_rules import _Leg, has_index_of_uncounted_work
 from tests.promises.notes import Note, Process
 from tests.promises.refusal_rules import false_errors
@@ -15,6 +15,7 @@ from tests.promises.steering_rules import owed_steps
 PIECE = ".towline-delivery/owner/pieces/04ff"
 SEALED = ".towline-delivery/earlier-jobs/pieces/04ff"
 LEDGER = ".towline-delivery/owner/ledger"
+UNDELIVERED = "not all of its files have been delivered, and `fetch` gives the rest: pool is out of reach"
 
 
 def record_of(events, lab_events=(), processes=(), gangs=()):
@@ -63,6 +64,16 @@ def test_pieces_may_outlast_only_a_slow_end_for_a_while_and_sealed_ones_need_a_c
     record = record_of({"timing": [Event(patience_s=8)], "status": statuses} | more)
     delivered = Event(job="job", files=dict.fromkeys(["hist.0", LEDGER, PIECE, SEALED, "draft"]), orders={})
     assert strays_in(record, delivered) == [*strays, "draft"]
+
+
+@pytest.mark.parametrize(
+    ("cancels_s", "reason", "is_excused"),
+    [([5], UNDELIVERED, True), ([5], None, False), ([], UNDELIVERED, False), ([11], UNDELIVERED, False)],
+)
+def test_a_job_completes_without_its_files_only_if_it_was_cancelled_and_says_so(cancels_s, reason, is_excused):
+    cancels = [Event(at_s=at_s) for at_s in cancels_s]
+    record = record_of({"status": [seen(1, "running"), seen(10, "completed", reason=reason)], "cancelling": cancels})
+    assert was_completed_as_it_is(record, "job") == is_excused
 
 
 @pytest.mark.parametrize(

@@ -1,0 +1,11 @@
+# The checker and a cancelled delivery
+
+`test_files_are_delivered_once_and_from_counted_work_through_faults` failed once in a full run: a job read `completed` while its destination lacked twelve files. One of the campaign's faults had cancelled it
+when its program had ended and the destination's store server was down. `docs/delivery.md` says that `cancel` then completes a job as it is, and the status said that not all files were delivered. `fetch` gave them all.
+So the product kept its word, and the checker did not know that rule.
+
+The checker now excuses missing files only if a cancel came before the job read `completed`, and its status says that files are missing. Working files may then outlast the job's end, but they must still be cleared up, as
+after a slow end. That is looser than before, by exactly this case. The record that failed passes with it.
+
+**A lead that was not followed.** In the same record, one round of that delivery logged "no site has a whole copy" of a chunk while the job ran, and the next round went on. Nothing was missing from the output.
+It may be a round that read a checkpoint which had just been collected, or a search that said `lost` too early.
