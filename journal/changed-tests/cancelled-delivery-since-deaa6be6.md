@@ -5,7 +5,10 @@ when its program had ended and the destination's store server was down. `docs/de
 So the product kept its word, and the checker did not know that rule.
 
 The checker now excuses missing files only if a cancel came before the job read `completed`, and its status says that files are missing. Working files may then outlast the job's end, but they must still be cleared up, as
-after a slow end. That is looser than before, by exactly this case. The record that failed passes with it.
+after a slow end. That is looser than before. The record that failed passes with it.
+
+A model that wrote none of this read the first version, and found that it also excused a file with wrong bytes. Now only an absent file is excused, or the first version of one that the program changes later.
+The record has nothing to compare such a first version with, apart from its size. That narrowing has had no further reader.
 
 **A lead that was not followed.** In the same record, one round of that delivery logged "no site has a whole copy" of a chunk while the job ran, and the next round went on. Nothing was missing from the output.
 It may be a round that read a checkpoint which had just been collected, or a search that said `lost` too early.

@@ -37,3 +37,17 @@ Changes in other folders, which the lists beside this one name, were not read. N
 
 The reader itself changed `coordinator/test_storage_upkeep.py`, the test of making room, to stop the server that holds most of the newest checkpoint. Server 0 held none of it.
 Its assertions are the same. That change has had no second reader.
+
+## The last changes
+
+A second model, which wrote none of them, read these without running anything.
+
+| Change | Verdict |
+|---|---|
+| `0368fccc`, `69a6d223`, `24c840a6`, `e7521dbc` | As strict. The second forces a placement that cuts no longer use. |
+| `a68bca82` | The same assertions, but a try that overlaps a failed try's writes is no longer exercised. That race stored chunks twice. |
+| The checker's rule for gathered inputs | Looser, and safe. It is a little wide, since any change of the input root excuses the old one. |
+| The planner's tests of storms, its books and bandwidth | As strict |
+| Its test of sharing under bad luck | Looser: it no longer checks fairness at 60 s of notice, and gains a cap of 500 s. |
+| Its tests of the uplink and of periodic copies | Looser: they no longer check what follows the first copy. |
+| The order of kills in `test_outages.py` | Narrower than its entry says: it avoids the survivors pairing off. |

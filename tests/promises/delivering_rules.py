@@ -12,6 +12,7 @@ _ENDED = ("completed", "failed", "cancelled")
 _LEDGER = re.compile(r"\.towline-delivery/[^/]+/ledger")
 _PIECE = re.compile(r"\.towline-delivery/[^/]+/pieces/[0-9a-f]+")
 _SEALED = re.compile(r"\.towline-delivery/earlier-jobs/pieces/[0-9a-f]+")
+_REVISITED = re.compile(r"hist\.\d+")
 _WHOLE_BYTES = (320_000, 640_000)  # as in historian.c
 _NAMING_S = 5.0  # how far a crash between a file's naming and its record can lie from the time when the file is seen
 
@@ -41,6 +42,20 @@ def was_completed_as_it_is(record, job):
     end = next(each for each in record.all("status", job) if each.status["state"] == "completed")
     was_cancelled = any(each.at_s < end.at_s for each in record.all("cancelling", job))
     return was_cancelled and (end.status["reason"] or "").startswith("not all of its files have been delivered")
+
+
+def lacking_in(record, delivered, output):
+    """If the job was completed as it is, a file may be absent, and one that the program revisits may be its first."""
+    job, there = delivered.job, _matching(delivered)
+    wrong = sorted(name for name, _ in output.items() - there.items())
+
+    def is_first_version(name):
+        versions = {(each.digest, each.size_bytes) for each in record.all("arrived", job) if each.file == name}
+        return _REVISITED.fullmatch(name) and versions <= {(there[name], _WHOLE_BYTES[0])}
+
+    if wrong and was_completed_as_it_is(record, job):
+        return [name for name in wrong if name in there and not is_first_version(name)]
+    return wrong
 
 
 def strays_in(record, delivered):
@@ -123,8 +138,7 @@ def delivering_breaches(record, submission):
         if wrong := sorted(name for name, each in arrivals if name.startswith("order.") and each != output.get(name)):
             yield 4, f"these files were delivered while open, or from a run that did not count: {wrong}"
         for delivered in record.all("delivered", job):
-            wrong = sorted(name for name, _ in output.items() - _matching(delivered).items())
-            if wrong and not was_completed_as_it_is(record, job):
+            if wrong := lacking_in(record, delivered, output):
                 yield 4, f"it was shown as completed while its destination lacked {wrong}"
             if strays := strays_in(record, delivered):
                 yield 0, f"its destination was left with {strays}"

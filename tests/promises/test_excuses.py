@@ -6,7 +6,7 @@ import pytest
 
 from tests.promises.blows import unexplained_exits
 from tests.promises.checker import JobRules
-from tests.promises.delivering_rules import redone_in, repeated_in, strays_in, unfinished_in, was_completed_as_it_is
+from tests.promises.delivering_rules import lacking_in, redone_in, repeated_in, strays_in, unfinished_in
 from tests.promises.legs_rules import _Leg, has_index_of_uncounted_work
 from tests.promises.notes import Note, Process
 from tests.promises.refusal_rules import false_errors
@@ -72,8 +72,13 @@ def test_pieces_may_outlast_only_a_slow_end_for_a_while_and_sealed_ones_need_a_c
 )
 def test_a_job_completes_without_its_files_only_if_it_was_cancelled_and_says_so(cancels_s, reason, is_excused):
     cancels = [Event(at_s=at_s) for at_s in cancels_s]
-    record = record_of({"status": [seen(1, "running"), seen(10, "completed", reason=reason)], "cancelling": cancels})
-    assert was_completed_as_it_is(record, "job") == is_excused
+    versions = [("hist.1", "first"), ("hist.2", "first"), ("hist.2", "bad"), ("hist.old.3", "bad")]
+    arrivals = [Event(file=name, digest=digest, size_bytes=320_000) for name, digest in versions]
+    statuses = [seen(1, "running"), seen(10, "completed", reason=reason)]
+    record = record_of({"status": statuses, "cancelling": cancels, "arrived": arrivals})
+    output = dict.fromkeys(["hist.0", "hist.1", "hist.2", "hist.old.3"], "last")
+    lacking = lacking_in(record, Event(job="job", files=dict(versions), orders={}), output)
+    assert lacking == (["hist.2", "hist.old.3"] if is_excused else list(output))
 
 
 @pytest.mark.parametrize(
