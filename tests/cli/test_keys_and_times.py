@@ -53,6 +53,8 @@ def test_folders_that_a_job_only_passes_through_or_imports_from_may_change(towli
 
 @pytest.mark.parametrize("name", ["day", "day/wind", "latest"])
 def test_until_a_job_has_ended_the_times_of_all_that_it_brought_count(towline, client, data, name):
+    for each in ("day", "latest"):  # as when both are made in one tick of the clock
+        os.utime(data / each, (2e9, 2e9), follow_symlinks=False)
     job = job_of(towline, "sleep 600", key="k", software="mine", bring=[str(data)])
     first = client.submit(job)
     assert client.submit(job) == first

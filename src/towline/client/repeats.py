@@ -47,7 +47,7 @@ from towline.protocol.software import (
 )
 from towline.store.api import MAX_CHUNK_BYTES, Reader, StoreError
 from towline.store.times import mtime_of
-from towline.store.tree import File, HardLink, parents_of, read_tree
+from towline.store.tree import File, HardLink, Symlink, parents_of, read_tree
 from towline.store.tree_content import StoredContent
 
 _JOBS_AT_ONCE = 16
@@ -205,6 +205,7 @@ class _OldBundle:
         self._verdicts: dict[bytes, bool] = {}
         self._survey, self._listable = Survey(listings={}), list[str]()
         self._times: dict[bytes, int] = {}  # by the submitter's path, for all that went with its time
+        self._copied: set[bytes] = set()  # those of them that went as a file or a folder
         self._is_redated = functools.cache(self._has_other_time)
         self.datable: list[bytes] = []  # the paths whose times count while it is not known what the job looks at
 
@@ -219,10 +220,13 @@ class _OldBundle:
             name for name in files if name.startswith(copies + b"/") and needed.isdisjoint((name, *parents_of(name)))
         )
         bundle = cls(reader, files, (name.removeprefix(copies) for name in extras))
-        dated = (each for each in entries if not isinstance(each, HardLink) and each.path.startswith(copies + b"/"))
+        dated = [each for each in entries if not isinstance(each, HardLink) and each.path.startswith(copies + b"/")]
         if os.fsencode(TIMES_FILE) in files:
             bundle._times = await bundle._decoded(TIMES_FILE, msgspec.msgpack.Decoder(dict[bytes, int]).decode)
         bundle._times |= {each.path.removeprefix(copies): each.mtime_ns for each in dated if each.mtime_ns}
+        bundle._copied = {
+            each.path.removeprefix(copies) for each in dated if each.mtime_ns and not isinstance(each, Symlink)
+        }
         software = await bundle._decoded(SOFTWARE_FILE, decode_software)
         if isinstance(software, Software):  # the tree has an empty file in the place of each of these
             bundle.extras -= set(map(os.fsencode, (*software.left_behind, *software.links)))
@@ -251,9 +255,9 @@ class _OldBundle:
         return next((_shown(path) for path in paths if path in self._times and self._is_redated(path)), None)
 
     def _has_other_time(self, path: bytes) -> bool:
-        """A link went either as it is, or as its target."""
+        """A link went either as it is, or as a copy of its target."""
         with contextlib.suppress(OSError):
-            return all(mtime_of(examine(path)) != self._times[path] for examine in (os.lstat, os.stat))
+            return mtime_of(os.stat(path, follow_symlinks=path in self._copied)) != self._times[path]
         return True
 
     async def _decoded(self, name: str, decode: Callable[[bytes], T]) -> T:
