@@ -9,3 +9,10 @@ The verdicts are model-labelled, apart from the author of the changes.
 | `simulation/` | Nodes may carry copies | As strict; it is off by default. |
 | `simulation/parts.py`, `rank_processes.py` | A restoring node is ready only once its processes are loaded | Stricter: it is ready later. |
 | `promises/test_broken_builds.py`, "records are forgotten" | Another line of the loader is broken | As strict. Every row is still forgotten, and the same breach is required. |
+
+These two failed in a CI run of `1f2d0dd5`. In both the product was right.
+
+| Test | Cause | Change |
+|---|---|---|
+| `site/test_slurm.py`, the wall limit | Slurm gives the time left in whole seconds. A pilot that was up within Slurm's first second showed 420.5 s for a limit of 420. | It compares whole minutes, and holds the job until the queue has been asked. The site's own limit is 60. |
+| `end_to_end/test_job_graphs.py` | The user's edit came before a job's listing, and the job rightly failed, in words that the test did not know. | It knows each wording of a missed file, and still requires a rival for that very file. Both sides of each race were forced with sleeps. |

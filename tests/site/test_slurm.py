@@ -61,11 +61,19 @@ def test_slurms_wall_limit_becomes_the_deadline_and_set_up_lines_reach_the_ranks
         tool.chmod(0o700)
         config = clusters["east"].site_config(setup=[f"PATH={tool.parent}:$PATH"], options=["--time=7"])
         with Client(deploy(directory / "home", clusters, {"east": config}).path) as client:
-            job, expected = halo_job(directory / "input", ranks=3, run_s=1, before="greet")
-            (status,) = client.wait(client.submit(job), 120)
+            hold = directory / "gate/hold"
+            job, expected = halo_job(directory / "input", ranks=3, run_s=1, hold=hold, before="greet")
+            ids = client.submit(job)
+
+            def limits_in_minutes():
+                """Rounded, since Slurm gives the time that is left in whole seconds, and its limits are minutes."""
+                running = (pilot for pilot in client.pilots() if pilot.started_at)
+                return [round((pilot.deadline_at - pilot.started_at) / 60) for pilot in running]
+
+            wait_until(lambda: (limits := limits_in_minutes()) and max(limits) <= 7, 120, "Slurm's limit")
+            hold.unlink()
+            (status,) = client.wait(ids, 120)
             assert b"".join(client.logs(status.id)) == b"from the module\n" + expected
-            ran = [pilot for pilot in client.pilots(include_ended=True) if pilot.started_at]
-            assert ran and all(pilot.deadline_at - pilot.started_at <= 7 * 60 for pilot in ran)
 
 
 def test_a_job_outlives_slurms_wall_limit(directory):
