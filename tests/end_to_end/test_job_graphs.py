@@ -16,7 +16,10 @@ from tests.support.lab import wait_until
 from towline.client import Client
 
 # The name stands for its `.old`, `.src` and contents too.
-STALE_READ = re.compile(r"(?:read|found|listed \S+ and did not find) \S+/(d/\w+)\S*(?: as it was|, though job)")
+STALE_READ = re.compile(
+    r"(?:read|found|looked for|did not find) \S+/(d/\w+)\S*"
+    r"(?: as it was|(?: and did not find it)?, though job| in vain)"
+)
 JOB = re.compile(r"\bjob (\d+)")
 
 
