@@ -40,6 +40,7 @@ def main():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--users", type=int, default=5)
     parser.add_argument("--hasty", type=int, default=2, help="more users, whose jobs last a few seconds")
+    parser.add_argument("--heavy", type=int, default=1, help="more users, whose jobs are always being copied")
     parser.add_argument("--steering", type=int, default=2, help="more users, who save, hold and chain their jobs")
     parser.add_argument("--seconds", type=float, default=600)
     options = parser.parse_args()
@@ -49,7 +50,7 @@ def main():
     if options.what == "machine":
         return Machine(home, options.name, path, options.state, options.disk).run(options.gap, options.step_clock)
     if options.what == "users":
-        counts = options.users, options.hasty, options.steering
+        counts = options.users, options.hasty, options.heavy, options.steering
         record = campaign.play(home, path, options.seed, *counts, options.seconds)
         return summarise(record, Layout.load(home))
     if options.what == "gather":

@@ -22,10 +22,14 @@ from tests.promises.workload import Shape, Workload
 
 _UNSYNCED_S = 90.0  # what is older than this, the kernel has written out by itself
 _HASTY = Shape(ranks=2, seed=1, steps=8, pause_ms=300, checkpoint_every="1s")
+_HEAVY = Shape(ranks=3, seed=2, steps=300, ballast_kb=16384, checkpoint_every="1s")
 
 
-def play(home, directory, seed, user_count, hasty_count, steering_count, duration_s):
-    """Hasty users make sure that every fault comes just after an acknowledgement, a checkpoint and an output."""
+def play(home, directory, seed, user_count, hasty_count, heavy_count, steering_count, duration_s):
+    """Hasty users make sure that every fault comes just after an acknowledgement, a checkpoint and an output.
+
+    Heavy ones make sure that it comes in the middle of a transfer.
+    """
     layout, recorder = Layout.load(home), Recorder(directory)
     workload, pulse = Workload(recorder), Pulse(layout, layout.users, recorder)
     if layout.coordinators == 1:
@@ -34,12 +38,14 @@ def play(home, directory, seed, user_count, hasty_count, steering_count, duratio
     shapes = draw_shapes(seed, widths=(2, 3, 5, site_slots - 1, site_slots + 2))
     shapes += [Shape(3, seed, steps=300, ballast_kb=16384, checkpoint_every="10s")]
     shapes += steered_shapes(seed) if steering_count else []
-    for shape in (*shapes, *coupled_shapes(seed), _HASTY):
+    for shape in (*shapes, *coupled_shapes(seed), _HASTY, _HEAVY):
         workload.record_stock_run(shape)
     with contextlib.closing(Users(home, recorder, workload, lambda: look_from_afar(layout, pulse))) as users:
         load = Load(users, seed, shapes, user_count)
         for number in range(hasty_count):
             load.add_user(f"hasty{number}-", [_HASTY])
+        for number in range(heavy_count):
+            load.add_user(f"heavy{number}-", [_HEAVY])
         add_steering_users(load, users, recorder, seed, steering_count)
         add_coupled_user(load, users, recorder, "coupler-", coupled_shapes(seed))
         users.start(_audit_after_restarts, layout, pulse, users)
