@@ -60,7 +60,7 @@ def test_however_run_ends_it_leaves_its_work_and_nothing_else(towline, tmp_path,
         stderr=subprocess.PIPE,
         preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
     ) as run:
-        assert run.stdout.readline() == b"started\n"
+        assert [run.stdout.readline() for _ in range(2)] == [b"started\n"] * 2  # or one may just be emptying the file
         family = psutil.Process(run.pid).children(recursive=True)
         run.send_signal(signum)
         said = run.communicate()[1].decode()

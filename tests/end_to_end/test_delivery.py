@@ -261,7 +261,7 @@ def test_a_fast_writer_waits_for_a_missing_destination_and_then_outgrows_the_quo
     job.end()
     assert client.wait(job.id, 120)[0].state == "completed"
     subprocess.run(["md5sum", "--check", "--quiet"], input=job.cat("sums"), cwd=job.there, check=True)
-    assert sum(each.sent_bytes for each in client.sites() if each.name == "east") > 300e6
+    wait_until(lambda: sum(each.sent_bytes for each in client.sites() if each.name == "east") > 300e6)
 
 
 def test_a_job_is_not_shown_complete_while_a_file_of_the_users_is_in_the_way(lab, client, tmp_path):

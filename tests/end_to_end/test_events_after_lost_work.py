@@ -172,11 +172,12 @@ def test_a_signal_for_the_second_step_does_not_reach_the_first(job):
 
 
 def test_a_file_is_refused_once_if_the_job_is_held_before_its_lost_work(job):
-    job.submit(f"{DAWDLE}; echo began; {until('STOP')}")
+    job.submit(f"while [ -e $OUTSIDE/slow ]; do sleep 0.05; done; echo began; {until('STOP')}")
     job.until_shown("began")
     job.lose_work()
     wait_until(lambda: len(job.client.status(job.id).incarnations) > 1)
     job.client.hold(job.id)
+    (job.outside / "slow").unlink()
     with pytest.raises(Refusal, match="held at an earlier point"):
         job.put("STOP")
     job.put("STOP")

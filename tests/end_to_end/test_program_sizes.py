@@ -20,7 +20,7 @@ while not world.bcast(os.path.exists(os.environ["HURRY"])):
     time.sleep(0.1)
 print(world.rank, os.environ["OMP_NUM_THREADS"])
 """
-GROWS = "import time; kept = b'1' * (300 << 20); time.sleep(3)"
+GROWS = "import sys, time; kept = b'1' * (300 << 20); time.sleep(int(sys.argv[1]))"
 
 
 def test_the_command_line_and_a_job_file_say_the_same(tmp_path):
@@ -42,8 +42,8 @@ def test_a_bad_size_is_refused(towline, option):
 def test_each_program_is_held_to_its_own_memory(towline):
     job = ["run", "--memory-per-rank", "100M", "-n", 1, "--"]
     server, grows = [":", "-n", 1, "--memory-per-rank", "1G"], [sys.executable, "-c", GROWS]
-    towline(*job, "true", *server, *grows)
-    assert "rank 0 ran out of memory" in towline(*job, *grows, *server, "true", status=1).stderr
+    towline(*job, "true", *server, *grows, 3)
+    assert "rank 0 ran out of memory" in towline(*job, *grows, 600, *server, "true", status=1).stderr
 
 
 def test_a_rerun_with_more_memory_raises_only_the_programs_that_have_less(lab, tmp_path):

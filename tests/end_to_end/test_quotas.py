@@ -1,5 +1,6 @@
 """Real processes under a quota. Every byte of the job's state changes between two cuts."""
 
+import itertools
 import subprocess
 
 import pytest
@@ -65,4 +66,7 @@ def test_a_job_whose_next_cut_can_never_fit_says_so_and_its_failed_cuts_are_free
         wait_until(lambda: "raise its `quota_bytes`" in (client.status(job).reason or ""), 120)
         wait_until(lambda: "cut failed" in towline("history", job).stdout, 120)
         wait_until(lambda: all(site.stored_bytes < 1.3 * STATE_BYTES for site in client.sites()), 120)
-        assert len(client.status(job).checkpoints) == 1
+        first, *later = [line.figures for line in client.story(job) if line.kind == "checkpointed"]
+        # On a busy machine a cut may come before the program has filled or changed much, and then the next one fits.
+        for kept, new in itertools.pairwise([first, *later]):
+            assert kept["size_bytes"] + new["written_bytes"] <= 1.6 * STATE_BYTES

@@ -92,7 +92,7 @@ def test_mpiexec_takes_a_steps_number_which_scancel_knows(me):  # noqa: F811
         me,
         """#!/bin/bash
         #SBATCH -N 2 -n 2
-        mpiexec -n 2 sh -c 'touch ready; sleep 15' &
+        mpiexec -n 2 sh -c 'touch ready; sleep 150' &
         until [ -e ready ]; do sleep 0.1; done
         scancel $SLURM_JOB_ID.0; wait $!; echo $?; srun -N 1 -n 1 printenv SLURM_STEP_ID""",
     )

@@ -40,6 +40,7 @@ async def test_lanes_that_break_stall_or_corrupt_lose_nothing(tmp_path, programs
     async with mesh:
         for _ in range(45):
             await mesh.rounds(1)
+            await until(lambda: not all(relay.task.done() for relay in mesh.relays))
             relay = chance.choice([relay for relay in mesh.relays if not relay.task.done()])
             match chance.randrange(3):
                 case 0:

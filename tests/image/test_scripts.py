@@ -22,7 +22,7 @@ def is_exit_or_cut(number):
 
 
 async def run_with_moves(tmp_path, inputs, *argv, ranks=2, **options):
-    """Returns stdout, the working directory and the number of moves. The first of those makes `moved`."""
+    """Returns stdout, the working directory and the number of moves. Those make `moved1`, `moved2` and so on."""
     async with Rig(tmp_path) as rig:
         nodes = await rig.add_nodes("a", "a")
         spec = await rig.spec(ranks, *argv, inputs=inputs, **options)
@@ -43,7 +43,7 @@ async def run_with_moves(tmp_path, inputs, *argv, ranks=2, **options):
                 return await rig.printed(report), await rig.fetch(report), moves
             await run.stop()
             resume, moves = Stored(root=report.root, sites=report.sites), moves + 1
-            (tmp_path / "moved").touch()
+            (tmp_path / f"moved{moves}").touch()
 
 
 SHELL = """#!/bin/bash
@@ -58,6 +58,7 @@ cd "run.$PMI_RANK"
 for n in 1 2 3; do sleep 0.2; echo $n >> namelist; done
 timeout 600 "$here/ring" | sed 's/^/model: /'
 sleep 0.4
+until [ -e "$1" ]; do sleep 0.05; done
 echo post $(cat namelist)
 """
 
@@ -67,7 +68,7 @@ async def test_a_shell_script_prepares_runs_and_post_processes(tmp_path):
     subprocess.run(["mpicc.mpich", "-o", inputs / "ring", PROGRAMS / "ring.c"], check=True)
     (inputs / "run.sh").write_text(SHELL)
     (inputs / "run.sh").chmod(0o755)
-    printed, work, moves = await run_with_moves(tmp_path, inputs, "./run.sh")
+    printed, work, moves = await run_with_moves(tmp_path, inputs, "./run.sh", str(tmp_path / "moved2"))
     expected = [f"prepare\nmodel: {rank} of 2 has {1 - rank}\npost 1 2 3\n" for rank in range(2)]
     assert printed == "".join(expected)
     assert [(work / f"log.{rank}").read_text() for rank in range(2)] == expected
@@ -75,11 +76,14 @@ async def test_a_shell_script_prepares_runs_and_post_processes(tmp_path):
 
 
 PYTHON = """
-import os, subprocess, time
+import os, subprocess, sys, time
 import psutil
-for _ in range(20): time.sleep(0.05)
+def pause(naps, move):
+    for _ in range(naps): time.sleep(0.05)
+    while not os.path.exists(f"{sys.argv[1]}/moved{move}"): time.sleep(0.05)
+pause(20, 1)
 from mpi4py import MPI
-for _ in range(10): time.sleep(0.05)
+pause(10, 2)
 import ctypes, sibling
 library = ctypes.CDLL(os.path.join(os.path.dirname(__file__), "libanswer.so"))
 assert psutil.Process().memory_info().rss and open(f"/proc/{os.getpid()}/status").read()
@@ -92,7 +96,7 @@ async def test_python_imports_mpi_and_its_own_modules_after_moves(tmp_path):
     (inputs / "main.py").write_text(PYTHON)
     (inputs / "sibling.py").write_text("ONE = 1\n")
     subprocess.run(["cc", "-shared", "-DANSWER=42", "-o", inputs / "libanswer.so", PROGRAMS / "answer.c"], check=True)
-    printed, _, moves = await run_with_moves(tmp_path, inputs, sys.executable, "main.py")
+    printed, _, moves = await run_with_moves(tmp_path, inputs, sys.executable, "main.py", str(tmp_path))
     assert printed == "2 42 child\n" * 2
     assert moves >= 2
 
@@ -246,7 +250,7 @@ for child in children:
 
 async def test_a_monitor_knows_its_children_again_after_moves(tmp_path):
     (inputs := tmp_path / "inputs").mkdir()
-    printed, _, moves = await run_with_moves(tmp_path, inputs, sys.executable, "-c", MONITOR, str(tmp_path / "moved"))
+    printed, _, moves = await run_with_moves(tmp_path, inputs, sys.executable, "-c", MONITOR, str(tmp_path / "moved1"))
     assert printed == "[True, True, True, True]\n" * 2 and moves
 
 

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import psutil
 
+from tests.support.patience import Patience
 from tests.support.scenario import build_drift, files_of, stock_run
 from towline.protocol.jobs import Stored
 from towline.protocol.orders import Broken, CutStored, Exited, Started, TakeCut
@@ -31,11 +32,12 @@ async def cut_again_and_again(run, draw):
 
 
 def holdings(node):
-    """Its children and its descriptors, but for the sockets that it may keep to stores."""
+    """Its children and its descriptors, but for the sockets that it may keep to stores, and its checks of the disk."""
     process, names = psutil.Process(node.process.pid), []
     for link in Path(f"/proc/{process.pid}/fd").iterdir():
         with contextlib.suppress(FileNotFoundError):
             names.append(os.readlink(link))
+    names = [name for name in names if not name.endswith("/check")]
     sockets = [name for name in names if name.startswith("socket:")]
     return process.children(recursive=True), sorted(name for name in names if name not in sockets), len(sockets) <= 40
 
@@ -66,13 +68,10 @@ async def test_churn(two_sites, tmp_path):
     assert restores >= 3
     assert (await rig.printed(exited), files_of(await rig.fetch(exited))) == stock_run(tmp_path / "in", 5, command)
 
-    def tidy():
-        left = {path.name for path in rig.home.path.glob("sites/*/nodes/*/*/*")}
-        return left == {"cache"} and [holdings(node) for node in nodes] == at_first
+    def leftovers():
+        return {path.name for path in rig.home.path.glob("sites/*/nodes/*/*/*")}, [holdings(node) for node in nodes]
 
-    for _ in range(100):
-        if tidy():
-            break
+    patience = Patience(10)
+    while (left := leftovers()) != ({"cache"}, at_first) and not patience.is_over:
         await asyncio.sleep(0.1)
-    assert [holdings(node) for node in nodes] == at_first
-    assert tidy()
+    assert left == ({"cache"}, at_first)

@@ -1,6 +1,7 @@
 """Ranks that are restored before their launch, and run only under it."""
 
 import asyncio
+import contextlib
 
 import psutil
 import pytest
@@ -14,9 +15,11 @@ from towline.store.admin import site_usage
 
 def rank_processes(nodes):
     """The children of the proxies' rank parents."""
-    children = (child for node in nodes for child in psutil.Process(node.process.pid).children())
-    rank_parents = (child for child in children if "rank_parent" in " ".join(child.cmdline()))
-    return {rank.pid for rank_parent in rank_parents for rank in rank_parent.children()}
+    ranks = set()
+    for child in (child for node in nodes for child in psutil.Process(node.process.pid).children()):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            ranks.update(child.children() if "rank_parent" in " ".join(child.cmdline()) else ())
+    return ranks
 
 
 async def until(condition):
@@ -62,7 +65,7 @@ async def test_another_launch_of_the_same_epoch_gets_new_processes_and_meets_no_
     await asyncio.sleep(0.5)  # its lead dials a node that has only the early launch
     run = rig.send(launch, nodes)
     assert await rig.printed(await run.report(Exited)) == counted(0, 1)
-    assert not any(map(psutil.pid_exists, early))
+    assert not any(rank.is_running() for rank in early)
 
 
 @pytest.mark.parametrize("why", ["called off", "no longer repeated", "its slots are needed"])
@@ -73,7 +76,7 @@ async def test_what_was_given_up_is_killed_and_never_built_again_under_its_name(
         nodes[1].order(EarlyLaunch(launch=launch, called_off=True))
     elif why == "its slots are needed":
         rig.launch(await rig.spec(nodes[1].joins[0].info.slots, "sleep", "600"), nodes[1:], job="2")
-    await until(lambda: not any(map(psutil.pid_exists, early)))
+    await until(lambda: not any(rank.is_running() for rank in early))
     await run.stop()
     broken = await rig.send(launch, nodes).report(Broken)
     assert isinstance(broken.cause, NodeUnavailable) and "given up" in str(broken.cause)

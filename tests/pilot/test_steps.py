@@ -328,7 +328,7 @@ async def test_many_steps_leave_nothing_behind(two_sites, tmp_path):
 
 async def test_what_the_script_leaves_running_is_gone_before_the_after_step(two_sites):
     script = """
-        srun sh -c 'touch up.$PMI_RANK; while :; do echo $PMI_RANK >>log; sleep 0.01; done' &
+        srun sh -c 'while :; do echo $PMI_RANK >>log; touch up.$PMI_RANK; sleep 0.01; done' &
         until [ -e up.0 -a -e up.1 ]; do sleep 0.05; done
     """
     after = "cp log early; /absent/srun sleep 0.2; cmp log early && echo still"

@@ -54,9 +54,8 @@ def test_files_are_delivered_once_and_from_counted_work_through_faults(tmp_path)
     counts = campaign.tally(record)
     assert counts["files replaced"] and counts["dropped files refused by name"] and counts["processes restored"]
 
-    arrivals = record.all("arrived", record.all("delivered")[0].job)
-    seen = next(each for each in arrivals if each.file.startswith("order.seen."))
-    arrivals += [seen, SimpleNamespace(file=seen.file, digest="of another life")]
+    seen = next(each for each in record.all("arrived") if each.file.startswith("order.seen."))
+    record.all("arrived", seen.job).extend([seen, SimpleNamespace(file=seen.file, digest="of another life")])
     found = " ".join(breach.text for breach in judge(record))
     assert "more than once" in found and "rolled back" in found
 

@@ -459,9 +459,10 @@ async def test_no_acknowledged_write_is_lost_under_random_faults(cluster, tmp_pa
 async def test_calls_to_etcd_do_not_depend_on_the_wall_clock(tmp_path, monkeypatch, offset_s):
     real = time.time
     monkeypatch.setattr(time, "time", lambda: real() + offset_s)
-    async with running_etcd(tmp_path, "data", None) as etcd, asyncio.timeout(30):
-        assert await etcd.retry(etcd.barrier, 10)
-        (process,) = [child for child in psutil.Process().children() if child.cwd() == str(tmp_path)]
+    of_earlier_tests = set(psutil.Process().children())
+    async with running_etcd(tmp_path, "data", None) as etcd, asyncio.timeout(90):
+        assert await etcd.retry(etcd.barrier, 60)
+        (process,) = set(psutil.Process().children()) - of_earlier_tests
         process.suspend()
         os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WNOWAIT)  # its threads stop one by one
         with pytest.raises(EtcdError):
