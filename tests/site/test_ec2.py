@@ -33,7 +33,7 @@ from towline.embedded import describe_local
 from towline.host.sightings import Sightings
 from towline.protocol.deployment import AgentConfig, Deployment, GatewayConfig, StoreConfig, Timing
 from towline.protocol.providers import Ec2Config, PilotRequest, SlurmConfig
-from towline.site.providers import ec2, handover, open_provider
+from towline.site.providers import ec2_launches, handover, open_provider
 from towline.site.providers.base import QueueError, QueueRefusal
 from towline.store.server.s3 import S3Blobs
 
@@ -241,6 +241,61 @@ async def test_pilots_are_found_by_name_and_other_instances_are_left_alone(cloud
     assert len(cloud.running()) == 2
 
 
+def second_subnet(cloud):
+    vpc = cloud.ec2.describe_subnets(SubnetIds=[cloud.subnet])["Subnets"][0]["VpcId"]
+    return cloud.ec2.create_subnet(VpcId=vpc, CidrBlock="127.77.1.0/24")["Subnet"]["SubnetId"]
+
+
+def watch_launches(provider, fault_of):
+    """Returns a list that gets each call's arguments. `fault_of` gives the error that a call meets, if any."""
+    calls = []
+
+    def answer(params, **_):
+        calls.append(dict(params))
+        if fault := fault_of(params):
+            status = 400 if fault.startswith("Invalid") else 500
+            raise ClientError({"Error": {"Code": fault}, "ResponseMetadata": {"HTTPStatusCode": status}}, "Run")
+
+    provider._client.meta.events.register("before-parameter-build.ec2.RunInstances", answer)
+    return calls
+
+
+def submit_all(provider, ids):
+    return asyncio.gather(*(provider.submit(PilotRequest(id=id, nodes=1)) for id in ids), return_exceptions=True)
+
+
+async def test_a_gang_takes_one_call_and_one_zone_through_throttles_and_each_pilot_is_found_again(cloud, describe):
+    home, ids = describe(cloud.config(subnets=[cloud.subnet, second_subnet(cloud)])), [f"t1-{n}" for n in range(60)]
+    provider, faults = open_provider(home, "here"), ["RequestLimitExceeded"] * 3
+    calls = watch_launches(provider, lambda _: faults and faults.pop())
+    assert await submit_all(provider, ids) == [None] * 60
+    assert [(call["SubnetId"], call["MinCount"]) for call in calls] == [(cloud.subnet, 60)] * 4
+    assert all(len(tag["Value"]) <= 256 for tag in calls[0]["TagSpecifications"][0]["Tags"])
+    for id in (cancelled := ["t1-0", "t1-5", "t1-59"]):
+        await open_provider(home, "here").cancel(id)
+    listing = await open_provider(home, "here").poll()
+    assert sorted(each.id for each in listing) == sorted(ids)
+    assert {each.id for each in listing if each.state == "ended"} == set(cancelled)
+
+
+@pytest.mark.parametrize(("rooms", "launched"), [((2, 5), (0, 5)), ((3, 3), (3, 2)), ((1, 2), (1, 2))])
+async def test_a_gang_is_spread_only_if_no_zone_has_room_for_it(cloud, describe, rooms, launched):
+    room = dict(zip(subnets := [cloud.subnet, second_subnet(cloud)], rooms, strict=True))
+    provider = open_provider(describe(cloud.config(subnets=subnets)), "here")
+
+    def taken(subnet):
+        return sum(instance["SubnetId"] == subnet for instance in cloud.running())
+
+    def shortage(call):
+        return call["MinCount"] + taken(call["SubnetId"]) > room[call["SubnetId"]] and "InsufficientInstanceCapacity"
+
+    watch_launches(provider, shortage)
+    results = dict(zip(ids := "abcde", await submit_all(provider, ids), strict=True))
+    assert tuple(map(taken, subnets)) == launched
+    assert {each.id for each in await provider.poll()} == {id for id in ids if results[id] is None}
+    assert sum(isinstance(result, QueueRefusal) for result in results.values()) == 5 - sum(launched)
+
+
 async def test_a_shortage_tries_the_next_type_and_an_outage_is_no_refusal(cloud, describe):
     provider = open_provider(describe(cloud.config(instance_types=["c5.large", "c6i.large"])), "here")
     with Stubber(provider._client) as stub:
@@ -282,14 +337,27 @@ def test_workers_that_never_boot_stay_within_the_budget(cloud, describe, start_d
         assert 0 < billed_slot_s <= budget_slot_s
 
 
+async def test_workers_of_one_call_each_learn_their_own_pilot(cloud, describe):
+    provider = open_provider(home := describe(cloud.config()), "here")
+    await submit_all(provider, ids := ["p7", "p3"])
+    await provider.poll()
+    told = {}
+    for instance in cloud.running():
+        token = cloud.boot_script(instance["InstanceId"]).split("--token ")[1].split()[0]
+        with socket.create_server((instance["PrivateIpAddress"], cloud.config().handover_port)) as server:
+            given = server, home.authority, cloud.directory / "credential", token, 120
+            told[instance["AmiLaunchIndex"]] = await asyncio.to_thread(handover.take, *given)
+    assert told == dict(enumerate(ids))
+
+
 def test_a_pool_that_grants_part_of_a_gang_is_used_with_another_site(cloud, start_daemons, tmp_path, monkeypatch):
     launch, one_by_one = InstanceBackend.run_instances, threading.Lock()
 
-    def at_most_one(backend, *arguments, **options):
+    def at_most_one(backend, image, count, *arguments, **options):
         with one_by_one:  # the mock serves each request in a thread
-            if any(instance.state == "running" for instance in backend.all_instances()):
+            if count > 1 or any(instance.state == "running" for instance in backend.all_instances()):
                 raise EC2ClientError("InsufficientInstanceCapacity", "there is none")
-            return launch(backend, *arguments, **options)
+            return launch(backend, image, count, *arguments, **options)
 
     monkeypatch.setattr(InstanceBackend, "run_instances", at_most_one)
     timing = Timing(lease_s=4, patience_s=5, idle_pilot_s=5, orphan_s=60)
@@ -314,32 +382,23 @@ def test_a_pool_that_grants_part_of_a_gang_is_used_with_another_site(cloud, star
     "fault", ["ends at once", "InsufficientVolumeCapacity", "InternalError", "InvalidSubnetID.NotFound"]
 )
 async def test_a_zone_that_fails_is_left_for_a_while(cloud, describe, monkeypatch, fault):
-    other = cloud.ec2.create_subnet(
-        VpcId=cloud.ec2.describe_subnets(SubnetIds=[cloud.subnet])["Subnets"][0]["VpcId"], CidrBlock="127.77.1.0/24"
-    )["Subnet"]["SubnetId"]
-    provider, asked = open_provider(describe(cloud.config(subnets=[cloud.subnet, other])), "here"), []
-
-    def answer(params, **_):
-        asked.append(params["SubnetId"])
-        if params["SubnetId"] == cloud.subnet and fault != "ends at once":
-            status = 400 if fault.startswith("Invalid") else 500
-            raise ClientError(
-                {"Error": {"Code": fault}, "ResponseMetadata": {"HTTPStatusCode": status}}, "RunInstances"
-            )
+    provider = open_provider(describe(cloud.config(subnets=[cloud.subnet, other := second_subnet(cloud)])), "here")
+    calls = watch_launches(
+        provider, lambda call: call["SubnetId"] == cloud.subnet and fault != "ends at once" and fault
+    )
 
     async def first_choice(id):
-        asked.clear()
+        calls.clear()
         with contextlib.suppress(QueueError):
             await provider.submit(PilotRequest(id=id, nodes=1))
-        return asked[0]
+        return calls[0]["SubnetId"]
 
-    provider._client.meta.events.register("before-parameter-build.ec2.RunInstances", answer)
     assert await first_choice("p1") == cloud.subnet
     if fault == "ends at once":
         cloud.ec2.terminate_instances(InstanceIds=[instance["InstanceId"] for instance in cloud.running()])
         assert [listed.state for listed in await provider.poll()] == ["ended"]
     assert [await first_choice("p2"), await first_choice("p3")] == [other, other]
-    monkeypatch.setattr(ec2, "_FAILURE_LASTS_S", 0.0)
+    monkeypatch.setattr(ec2_launches, "_FAILURE_LASTS_S", 0.0)
     assert await first_choice("p4") == cloud.subnet
 
 

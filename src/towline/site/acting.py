@@ -16,10 +16,11 @@ from towline.net.link import Link
 from towline.net.network import Network
 from towline.protocol.base import Refusal
 from towline.protocol.pilot import Join, NodeLease, Redeploy
-from towline.protocol.providers import BatchSettings, ProviderSettings
+from towline.protocol.providers import BatchSettings, Ec2Config, ProviderSettings
 from towline.protocol.site import REPLACED, RenewLease, SiteHello, SiteLease, SiteNews, SiteOrders, Welcome
 from towline.site import events as ev
 from towline.site.providers.base import Provider, QueueError, QueueRefusal
+from towline.site.providers.ec2_launches import MAX_PILOTS_IN_A_CALL
 from towline.site.providers.local import LocalProvider
 from towline.site.providers.slurm import SlurmProvider
 from towline.site.saved_state import SavedState
@@ -56,6 +57,8 @@ class ActingAgent:
         self._state.requests.limits = self._state.budget.limits = deployment.sites[site]
         self._state.seen_at_s = seen_at_s or {}
         self._state.requests.backs_off = isinstance(settings, BatchSettings)
+        if isinstance(settings, Ec2Config):
+            self._state.requests.submits_at_once = MAX_PILOTS_IN_A_CALL
         self._network, self._provider, self._queue_timeout_s = network, provider, settings.timeout_s
         self._save, self._may_greet = save, may_greet
         self._address = deployment.sites[site].agents[int(network.identity.name)].address

@@ -26,6 +26,7 @@ _POLLS_LATER = 6  # and how much less often while nothing changes
 class Requests:
     def __init__(self, pilots: Pilots, timing: Timing, poll_s: float, do: Callable[[Instruction], None]) -> None:
         self.has_polled = self.backs_off = False
+        self.submits_at_once = MAX_SUBMITS_AT_ONCE
         self.limits: SiteConfig | None = None
         self._calm_gap_s, self._last_listed = poll_s, set[tuple[str, object]]()
         self._pilots, self._timing, self._poll_s, self._do = pilots, timing, poll_s, do
@@ -54,7 +55,7 @@ class Requests:
             self._do(Poll())
         if not self.has_polled or self._poll_problem or now_s < self._paused_until_s:
             return
-        while self._due and self._under_way < (1 if self._pause_s else MAX_SUBMITS_AT_ONCE):
+        while self._due and self._under_way < (1 if self._pause_s else self.submits_at_once):
             pilot = next(iter(self._due.values()))
             if pilot.state == "queued" and pilot.submission == "due" and not pilot.nodes:
                 if self._would_exceed_limits(pilot):

@@ -53,10 +53,11 @@ def main() -> None:
     try:
         with socket.create_server((args.listen, args.port)) as server:
             credential = home.credential(Identity("proxy", "node", args.site))
-            handover.take(server, home.authority, credential, args.token, wait_s)
+            pilot = handover.take(server, home.authority, credential, args.token, wait_s)
     except OSError as error:
         sys.exit(f"towline: {error}")
-    proxy, deadline_s, warned = subprocess.Popen(args.command), now_s() + args.wall_s, False
+    command = [pilot if word == handover.PILOT_TO_COME else word for word in args.command]
+    proxy, deadline_s, warned = subprocess.Popen(command), now_s() + args.wall_s, False
     while proxy.poll() is None:
         if now_s() > deadline_s:
             proxy.kill()
