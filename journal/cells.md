@@ -28,8 +28,9 @@ that no site holds be divided, in place of a failure.
 
 Whatever a program may do because it believes in its node must be such a sign, or the new names would bring new wrong answers. `shmget`
 with one key would make a segment on each real node, and `localhost` would be another machine. So System V calls and `listen` count,
-though neither can be checkpointed. Two things give no sign: a node's own disk in `TOWLINE_WRITABLE`, and a script's `kill` of a process
-that cannot be found, which is mostly a child that has ended.
+though neither can be checkpointed. A script's `kill` of a process that cannot be found is mostly for a child that has ended, and at first
+gave no sign. But each node has ids of its own, so an id that this node has not given out counts. That also restarts, once, a job that
+signals a child which had ended before a move. [A node's own disk](bugs/ranks-share-a-nodes-own-disk-unseen.md) gives no sign.
 
 ## Size
 

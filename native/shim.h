@@ -52,6 +52,8 @@ long shim_proc_call(long number, long *arguments, long (*make)(void *), void *ca
 
 /* This kernel's id for a process that the program knows as `pid`. Call it and use it in one no-cut section. */
 int shim_host_pid(int pid);
+/* Whether this node has given out that id since the last restore, or restored a process with it. Likewise. */
+int shim_is_nodes_pid(int pid);
 
 /* After a move to another account, these turn this node's id into the one that the program knows, and back. */
 unsigned shim_other_user(unsigned id);

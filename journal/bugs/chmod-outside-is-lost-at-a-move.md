@@ -4,7 +4,7 @@ Found by the tester of the working directory. After the move the tool got "Permi
 
 **Cause.** A change of mode or times by path was never judged, and so changed the node's copy of the bundle.
 
-**Fix.** It is judged like any other change outside, as is a folder's mode. A call that sets the mode which the job is shown already succeeds, and does nothing. The times of a folder or a link are still not judged.
+**Fix.** It is judged like any other change outside, as is a folder's mode. A call that sets the mode which the job is shown already succeeds, and does nothing. The times of a folder or a link [followed later](times-of-outside-folder-change-unjudged.md).
 
 **Test.** `test_a_change_outside_is_refused_unless_its_directory_was_named` in `tests/files/test_refusals.py`.
 

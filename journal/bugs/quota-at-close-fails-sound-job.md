@@ -17,6 +17,6 @@ Found by: a model testing recent fixes
 
 Reporting the result of `close` would not have been enough. A shell ends a redirection with `dup2`, and many programs just exit, and the kernel drops the error in both. So where `node_path` is not on ext4, XFS, Btrfs or tmpfs, a process closes a copy of each writable descriptor of the job's files before `close`, `dup2`, `dup3`, `close_range` and its exit, and tells the proxy of an error (`native/files/disk_faults.c`). The write cannot be tried again, so the job restarts, or fails with its advice on a full disk. `fsync` never reaches the disk, and so takes no error away.
 
-On such a disk it costs one to four more system calls for each close, and a listing of descriptors at each exit. It was tried with FUSE, and not with NFS. The error is still not seen if a process is killed or calls `exec` with the file open, and a cut between the write and the close may meet the short file first.
+On such a disk it costs one to four more system calls for each close, and a listing of descriptors at each exit. It was tried with FUSE, and not with NFS. [A later fix](refused-write-is-missed-at-exec.md) covers `exec`, a kill, and a cut between the write and the close.
 
 **For users.** With `node_path` on a network file system, a used-up quota could leave zeros in a job's file.

@@ -1,6 +1,6 @@
 # A job sets the times of a folder outside its directory, and is not failed for that
 
-**Open.** `tests/known_issues/test_file_calls.py` shows it.
+**Fixed.** `test_a_change_outside_is_refused_unless_its_directory_was_named` in `tests/files/test_refusals.py` shows it.
 
 Kind: broken promise
 Rank: 3
@@ -16,4 +16,5 @@ Avoid: Name the folder with `--writes`.
 Made by: no fix
 Found by: a model that tried what the journal called left over
 
-Judging them was weighed and not built, since `cp -a` and `tar` set the times of the folder that they fill, and sound jobs might fail for that.
+**Fix.** The times of a folder or a link outside are judged like a file's. That was first put off, since `cp -a` and `tar` set the times of the
+folder that they fill. But a job may fill only a folder that it has named, and there it may set the times too.

@@ -2,6 +2,7 @@
 #include "cell.h"
 #include "fabric/transport/transport.h"
 #include <errno.h>
+#include <limits.h>
 #include <signal.h>
 #include <stdio.h>
 #include <sys/msg.h>
@@ -28,9 +29,11 @@ void need_whole_cell(enum cell_use use) {
 }
 
 /* A process that cannot be found may be on another node, or may be a child that has ended. Scripts often try to end
- * such a child, or ask whether it lives. */
-static bool may_be_another_ranks(int host_pid, int signal) {
+ * such a child, or ask whether it lives. Its id is then this node's, unless it had ended before a move. */
+static bool may_be_another_ranks(int pid, int signal) {
+    int host_pid = shim_host_pid(pid);
     long session = SYS(getsid, host_pid);
+    if (session < 0 && !shim_is_nodes_pid(pid)) return true;
     if (session < 0) return transport_was_opened() || signal == SIGUSR1 || signal == SIGUSR2 || signal >= SIGRTMIN;
     if (session == SYS(getsid, 0) || host_pid == SYS(getppid)) return false;
     return SYS(waitid, P_PID, host_pid, &(siginfo_t){0}, WEXITED | WNOHANG | WNOWAIT, 0) == -ECHILD;
@@ -38,7 +41,10 @@ static bool may_be_another_ranks(int host_pid, int signal) {
 
 EXPORT void cell_before_signal(int pid, int signal) {
     shim_enter();
-    if (pid > 0 && may_be_split() && may_be_another_ranks(shim_host_pid(pid), signal)) need_whole_cell(CELL_SIGNAL);
+    if (pid > 0 && may_be_split() && may_be_another_ranks(pid, signal)) need_whole_cell(CELL_SIGNAL);
+    bool is_group = pid < -1 && pid != INT_MIN;
+    if (is_group && may_be_split() && !shim_is_nodes_pid(-pid) && SYS(kill, shim_host_pid(pid), 0) == -ESRCH)
+        need_whole_cell(CELL_SIGNAL);
     shim_leave();
 }
 

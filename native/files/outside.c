@@ -28,7 +28,9 @@ long open_outside(struct call *call, const char *path, const struct stat *status
 /* For a call that sets `mode`, or else times. Scripts often set a mode that a file has already, which is no change.
  * A call keeps one answer, so `result` remembers that the modes have been compared. */
 long touch_outside(struct call *call, int at, const char *path, const struct stat *status, int64_t mode) {
-    int is_judged = S_ISREG(status->st_mode) || (S_ISDIR(status->st_mode) && mode != UNCHANGED);
+    int is_link = S_ISLNK(status->st_mode), is_file = S_ISREG(status->st_mode);
+    int is_judged = is_file || (S_ISDIR(status->st_mode) && mode != UNCHANGED);
+    if (mode == UNCHANGED && shim_level() >= SINCE_JUDGED_FOLDER_TIMES) is_judged |= is_link || S_ISDIR(status->st_mode);
     if (!is_judged || !status->st_nlink || shim_level() < SINCE_JUDGED_MODES_AND_NAMES) return PASS;
     uid_t user = SYS(geteuid);
     if (user && status->st_uid != user && (mode != UNCHANGED || is_closed_to_changes(at, path))) return PASS;
@@ -40,7 +42,8 @@ long touch_outside(struct call *call, int at, const char *path, const struct sta
         if (mode == ((is_brought ? attributes_beside(file_table, entry)->mode : status->st_mode) & 07777)) return 0;
         call->result = 1;
     }
-    struct request request = {WRITE_OUTSIDE, .to = S_ISDIR(status->st_mode) ? RANK_GIVEN_NO_FILE : RANK_GIVEN};
+    struct request request = {WRITE_OUTSIDE, .to = is_file ? RANK_GIVEN : RANK_GIVEN_NO_FILE};
+    request.detail = is_link && *path ? OUTSIDE_NAME : OUTSIDE_CONTENT;
     return consent_for_path(call, request, at, path) ?: PASS;
 }
 

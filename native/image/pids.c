@@ -86,6 +86,8 @@ int host_pid(int pid) {
 
 int shim_host_pid(int pid) { return host_pid(pid); }
 
+int shim_is_nodes_pid(int pid) { return host_pid(pid) != NOBODY && program_pid(host_pid(pid)) == pid; }
+
 int has_other_pids(void) { return table.generation != 0; }
 
 /* libc names a process's own threads by the host's ids. */

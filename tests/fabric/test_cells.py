@@ -134,3 +134,21 @@ print(world.Split_type(MPI.COMM_TYPE_SHARED).rank, MPI.Get_processor_name(), os.
             cause = (await run.report(Broken)).cause
             assert isinstance(cause, NeedsWholeCells) and words in cause.text
             await run.stop()
+
+
+SCRIPT_THAT_SIGNALS = """true & wait; kill $! 2>/dev/null
+if [ $TOWLINE_RANK = 1 ]; then echo $$ >new; mv new pid; exec sleep 600; fi
+until [ -e pid ]; do sleep 0.05; done; kill -TERM $SIGN$(cat pid)"""
+
+
+async def test_a_script_needs_a_whole_cell_to_signal_another_nodes_rank_but_not_a_child_that_has_ended(tmp_path):
+    loose = Cells(most_ranks=[2])
+    async with Rig(tmp_path) as rig:
+        nodes = await rig.add_nodes("a", "a")
+        spec = await rig.spec(2, "sh", "-c", SCRIPT_THAT_SIGNALS.partition("\n")[0] + "; true", cells=loose)
+        assert (await rig.launch(spec, nodes).report(Exited)).failure is None
+        for job, sign in enumerate(("", "-"), 2):  # the second signals its group
+            spec = await rig.spec(2, "sh", "-c", SCRIPT_THAT_SIGNALS, env={"SIGN": sign}, cells=loose)
+            cause = (await (run := rig.launch(spec, nodes, job=str(job))).report(Broken)).cause
+            assert isinstance(cause, NeedsWholeCells) and "signals a process" in cause.text
+            await run.stop()

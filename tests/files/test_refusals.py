@@ -28,6 +28,9 @@ from towline.protocol.orders import Exited
         "os.chmod(outside + '/old', 0o751)",
         "os.chmod(outside, 0o751)",
         "os.utime(outside + '/old', (1, 1))",
+        "os.utime(outside, (1, 1))",
+        "os.utime(os.open(outside, os.O_RDONLY))",
+        "os.utime(outside + '.link', (1, 1), follow_symlinks=False)",
         "os.rename(outside + '/old', outside + '/new')",
         "os.mkdir(outside + '/new')",
         "os.symlink(outside + '/new', 'link'), open('link', 'w')",
@@ -38,12 +41,14 @@ from towline.protocol.orders import Exited
 async def test_a_change_outside_is_refused_unless_its_directory_was_named(job, tmp_path, change):
     (outside := tmp_path / "outside").mkdir()
     (outside / "old").write_text("old")
+    (link := tmp_path / "outside.link").symlink_to("nowhere")
     (a,) = await job.start(1)
     assert (await a.attempt(change, outside=str(outside))).errno == errno.EROFS
     reason = job.failures.pop()
     assert str(outside) in reason and "TOWLINE_WRITABLE" in reason
     assert {path.name: path.read_text() for path in outside.iterdir()} == {"old": "old"}
-    (a,) = await job.start(1, env={"TOWLINE_WRITABLE": f"/nowhere:{outside}"})
+    named = tmp_path if f"'{link.suffix}'" in change else outside
+    (a,) = await job.start(1, env={"TOWLINE_WRITABLE": f"/nowhere:{named}"})
     await a(f"({change}) and None", outside=str(outside))
 
 

@@ -114,7 +114,10 @@ async def test_a_read_that_the_disk_refuses_stops_the_incarnation_unless_the_fil
         job.breaks.clear()
 
 
-@pytest.mark.parametrize("end", ["os.close(fd)", "os.dup2(0, fd)", "os.closerange(fd, fd + 9)", "os._exit(0)"])
+ENDS = ["os.close(fd)", "os.dup2(0, fd)", "os.closerange(fd, fd + 9)", "os._exit(0)", "os.execv('/bin/true', ['true'])"]
+
+
+@pytest.mark.parametrize("end", ENDS)
 async def test_a_write_that_the_disk_refuses_only_at_close_stops_the_incarnation(tmp_path, monkeypatch, end):
     monkeypatch.setattr(workspace, "is_local", lambda _: False)
     async with running_job(tmp_path) as job:
@@ -128,6 +131,30 @@ async def test_a_write_that_the_disk_refuses_only_at_close_stops_the_incarnation
             await a("fd = os.open('day', os.O_WRONLY); os.write(fd, b'2')")
         assert os.strerror(errno.EDQUOT) in job.breaks[0]
         job.breaks.clear()
+
+
+async def test_no_cut_counts_with_a_write_whose_error_nobody_has_asked_for(tmp_path, monkeypatch):
+    """As the kernel does, the disk here gives each error to one `fsync`."""
+    lost, fsync = set(), os.fsync
+
+    def report_once(fd):
+        if (inode := os.fstat(fd).st_ino) in lost:
+            lost.remove(inode)
+            raise OSError(errno.EDQUOT, os.strerror(errno.EDQUOT))
+        fsync(fd)
+
+    monkeypatch.setattr(workspace, "is_local", lambda _: False)
+    monkeypatch.setattr(os, "fsync", report_once)
+    async with running_job(tmp_path) as job:
+        (a,) = await job.start(1)
+        await a("fd = os.open('day', os.O_WRONLY | os.O_CREAT); os.write(fd, b'1')")
+        await job.cut()
+        await a("if not os.fork():\n os.write(fd, b'2'); os.kill(os.getpid(), 9)\nos.wait()")
+        lost.add((job.spaces[0].cwd / "day").stat().st_ino)
+        for _ in range(2):
+            with pytest.raises(CannotCut, match="lost a write to day: Disk quota"):
+                await job.cut()
+        assert "lost a write" in job.breaks.pop() and not job.failures
 
 
 async def main(directory, case):

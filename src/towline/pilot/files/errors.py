@@ -29,8 +29,15 @@ class Unseen(CannotFollow):
         )
 
 
+class LostWrite(CannotFollow):
+    """The node's fault, so the job restarts."""
+
+    def __init__(self, path: bytes, error: OSError) -> None:
+        super().__init__(f"the node's disk has lost a write to {readable(path)}: {error.strerror}")
+
+
 class Purged(CannotFollow):
-    """The one kind that is the node's fault, so the job restarts."""
+    """The node's fault, so the job restarts."""
 
     def __init__(self, path: bytes) -> None:
         super().__init__(

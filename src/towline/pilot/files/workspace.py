@@ -30,7 +30,7 @@ from towline.pilot.files.cuts.last_set import versions_to_keep
 from towline.pilot.files.cuts.layout import LaidOut, lay_out
 from towline.pilot.files.cuts.parts import PART_VERSION, Facts
 from towline.pilot.files.cuts.saved_files import SavedFiles, get_inputs, get_saved
-from towline.pilot.files.errors import CannotFollow, Purged, Unseen, disk_is_full
+from towline.pilot.files.errors import CannotFollow, LostWrite, Purged, Unseen, disk_is_full
 from towline.pilot.files.outside.identities import Identities
 from towline.pilot.files.outside.outside import Outside
 from towline.pilot.files.outside.outside_inputs import NOT_DATA, OutsideInputs
@@ -513,6 +513,9 @@ class Workspace:
         self._reported = error
         if isinstance(error, Unseen) and self._replica.file_table.names.torn:
             self._context.break_off("a process was killed while it changed a name in the working directory")
+        elif isinstance(error, LostWrite):
+            self._context.blame_disk(str(error))
+            self._context.break_off(str(error))
         elif isinstance(error, Purged):
             self._context.break_off(str(error))
         elif isinstance(error, CannotFollow):

@@ -26,6 +26,7 @@ from towline.pilot.files.errors import CannotFollow, Unseen
 from towline.pilot.files.replica.audit import Audit
 from towline.pilot.files.replica.disk import read_at, spare_bytes, write_at
 from towline.pilot.files.replica.id_map import IdMap
+from towline.pilot.files.replica.late_errors import require_written_back
 from towline.pilot.files.replica.model import (
     MOST_NAMELESS_INPUT_BYTES,
     ChangeLog,
@@ -224,6 +225,7 @@ class FrozenFiles:
             await self._log_reads()
             logs = [log for log in cuts.logs if log.cuts <= self._log.cuts]
             try:
+                await require_written_back(self._replica)
                 await self._put_changed(itertools.chain(*logs, self._unlogged(draft)), draft, packer)
                 self._stop_guarding()
                 await cuts.audit.run()

@@ -77,6 +77,7 @@ class Replica:
         self.keeps_all_current = False
         self.fault: CannotFollow | None = None  # that the disk may not show, and for which no cut may count
         self.mapped_elsewhere: set[int] = set()
+        self.unsynced: set[int] = set()  # see `late_errors.py`
         # For `audit.py`:
         self.always_asked_for: set[int] = set()  # by their readers, even once they are here. See `unread.py`
         self.always_audited: set[int] = set()
@@ -184,6 +185,8 @@ class Replica:
         if change.time_ns <= inode.mtime_set_ns:
             change.time_ns = inode.mtime_set_ns + (inode.mtime_ns > inode.mtime_set_ns)
         self.model.change_content(change, self.fresh)
+        if self.file_table.header.has_late_errors:
+            self.unsynced.add(change.id)
         if missing := self.missing.get(change.id):
             missing.clear(*_range_of(change))
             self._flag_missing(change.id)
@@ -514,6 +517,7 @@ class Replica:
         self.missing.pop(file_id, None)
         self.mapped_elsewhere.discard(file_id)
         self.always_audited.discard(file_id)
+        self.unsynced.discard(file_id)
         self.model.forget_unlinked(file_id)
 
     # Reaching a file.
