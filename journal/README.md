@@ -5,6 +5,7 @@ Each file records one decision: the problem, the options that were tried with th
 
 ## Key decisions
 
+- [A move, through the daemons](a-move-through-the-daemons.md)
 - [Where the main job's time goes](where-the-time-goes.md)
 - [The coordinator commits, then acts](commit-then-act.md)
 - [The job's state machine, and typed causes](job-state-machine.md)

@@ -6,22 +6,11 @@ from collections import defaultdict
 from collections.abc import Mapping
 
 from towline.protocol.base import Refusal
-from towline.protocol.login_profile import (
-    BACK,
-    FRONT,
-    SEARCH_PATH,
-    STATE_OF_A_TOOL,
-    WHOLE,
-    Outcome,
-    Profile,
-    Trials,
-    Variables,
-)
+from towline.protocol.login_profile import BACK, FRONT, WHOLE, Outcome, Profile, Trials, Variables, is_set_by_tools
 
 _REMEDY = "Drop the -l from its first line, so that it keeps the job's variables"
 _COMMAND = r"(?m)^[^#\n]*?(?<![\w/.-])"
 _SETS_SOFTWARE_UP = re.compile(rf"{_COMMAND}(module|ml|conda|mamba|spack|source|\.) +\S")
-_LEFT_TO_TRIALS = SEARCH_PATH, STATE_OF_A_TOOL
 UNLOADS_MODULES = re.compile(
     rf"{_COMMAND}((module|ml)( +-\S+)* +(purge|reset|restore|unload|rm|del|swap|sw|switch)\b|ml( +\S+)*? +-\w\w)"
 )
@@ -73,7 +62,7 @@ def _has_last_word(script: str, profile: Profile, *, has_unloaded: bool) -> bool
 
 
 def _refuse_untried_by_programs(profile: Profile, changed: Outcome) -> None:
-    others = (name for name in changed if not any(each.fullmatch(os.fsdecode(name)) for each in _LEFT_TO_TRIALS))
+    others = (name for name in changed if not is_set_by_tools(os.fsdecode(name)))
     for name in sorted(others if profile.may_read_any else changed.keys() & profile.read_by_programs):
         trials, value = profile.trials.get(name, Trials()), changed[name]
         usual = (profile.start.get(name), profile.after_start.get(name))

@@ -13,6 +13,11 @@ SEARCH_PATH = re.compile(r"(MAN|INFO|MODULE|PYTHON|C|CLASS|\w*(LIBRARY|CONFIG|PR
 STATE_OF_A_TOOL = re.compile(r"_*(CONDA|CE|MAMBA|SPACK|LMOD|MODULES?)_\w*|LOADEDMODULES|_LMFILES_|_ModuleTable\w+|PS1")
 
 
+def is_set_by_tools(name: str) -> bool:
+    """Such a variable is left to the trials, even if a program of the profile's reads it."""
+    return bool(SEARCH_PATH.fullmatch(name) or STATE_OF_A_TOOL.fullmatch(name))
+
+
 class Trials(Record, omit_defaults=True):
     """What follows from each way in which a job can change one variable. None: that could not be learnt."""
 

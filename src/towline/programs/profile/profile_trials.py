@@ -26,6 +26,7 @@ from towline.protocol.login_profile import (
     Profile,
     Trials,
     Variables,
+    is_set_by_tools,
 )
 from towline.shell.shells import interpreter_of, is_login, shell_among
 
@@ -78,7 +79,7 @@ def learn_profile(
         reads = tracing.result()
         unseen = read_by_programs(shell, reads, usual, assigned) | watching.result()
         unseen |= assigned.keys() if ANY_NAME in unseen else set()
-        unseen = {name for name in unseen if not (SEARCH_PATH.fullmatch(name) or STATE_OF_A_TOOL.fullmatch(name))}
+        unseen = {name for name in unseen if not is_set_by_tools(name)}
         reads.tested |= unseen.intersection(assigned)
         reads.compared |= unseen.intersection(assigned)
         others = {name for name in reads.used.difference(assigned) if not STATE_OF_A_TOOL.fullmatch(name)}
