@@ -20,6 +20,7 @@ import numpy
 import uvloop
 
 from benchmarks.daemon_cost import spent
+from benchmarks.store_activity import tell_of_lab
 from towline.host.home import Home
 from towline.host.tasks import batches, for_each
 from towline.net.network import Network
@@ -138,12 +139,13 @@ def main():
         command = [*lab.prefix("a"), "env", path, sys.executable, "-m", __spec__.name, *sys.argv[1:]]
         with subprocess.Popen([*command, "--home", lab.home], stdout=subprocess.PIPE, text=True) as measuring:
             measuring.stdout.readline()
-            before = spent(lab.home)
+            before, began_at = spent(lab.home), time.time()
             if args.fault:
                 time.sleep(limit_s / 4)
                 lab.fault(**FAULTS[args.fault])
             ends_s = list(map(float, measuring.stdout.readline().split()))
         costs = {name: (cost - before[name])[:2].sum() * 1e9 / size_bytes for name, cost in spent(lab.home).items()}
+        tell_of_lab(lab, began_at)
     if not args.fault:
         print(f"core-s/GB {sum(costs.values()):.1f}:", ", ".join(f"{name} {cost:.1f}" for name, cost in costs.items()))
     print("the cuts counted after", *(f"{end_s:.1f}" for end_s in ends_s), f"s; the limit is {limit_s:.1f}")

@@ -18,6 +18,7 @@ from pathlib import Path
 
 from benchmarks.ensemble import SOURCE
 from benchmarks.move import CpuLedger
+from benchmarks.store_activity import tell_of_lab
 from tests.support.lab import running_lab, site, trace, wait_until
 from towline.client import Client, Job
 
@@ -44,7 +45,7 @@ class Scenes:
     def move(self):
         args, ratios = self._args, []
         job = self._submit(args.nodes, args.rank_mb, checkpoint_every="1h")
-        for slow_hosts in (0, 1):
+        for slow_hosts in (0, 1) if args.slow < 1 else (0,):
             self._await_start(job, slow_hosts)
             time.sleep(SETTLE_S)
             source = next(name for name in SITES if name in self._events(job, "placed")[-1].text)
@@ -61,6 +62,7 @@ class Scenes:
                 f"{slow_hosts} slow hosts a site: {took_s:.1f} s; the cards need {limit_s:.1f}: {ratios[-1]:.2f} times"
             )
             print(ledger.costs(state_bytes(args)), flush=True)
+            tell_of_lab(self._lab, began_at)
         return max(ratios)
 
     def storm(self):
@@ -127,7 +129,9 @@ def main():
     parser.add_argument("--card-mb-s", type=float, default=10)
     parser.add_argument("--rank-mb", type=float, default=64)
     parser.add_argument("--rtt-ms", type=float, default=16)
-    parser.add_argument("--slow", type=float, default=0.2, help="the slow host's share of its card")
+    parser.add_argument(
+        "--slow", type=float, default=0.2, help="the slow host's share of its card; 1 for no second move"
+    )
     parser.add_argument("--logs", type=Path, help="copy the daemons' logs here")
     args = parser.parse_args()
     hosts = {"stores": args.hosts, "gateways": args.hosts, "stores_beside_gateways": True}

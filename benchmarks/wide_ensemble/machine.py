@@ -16,6 +16,7 @@ from benchmarks.wide_ensemble.timetable import GRACE_S
 from tests.support.processes import family
 from towline.host.home import Home
 from towline.site.providers.base import Site
+from towline.store.server import activity
 
 # A pilot that is listed before its proxies have joined would be cancelled as a request that nobody made.
 _LISTED_AFTER_S = 15
@@ -48,7 +49,7 @@ def _pilot_name(site, group, number):
 
 def _host(home, sites, layout, start_at):
     up = [sys.executable, "-m", "towline", "up", "--foreground"]
-    with subprocess.Popen(up, env=os.environ | {"TOWLINE_HOME": str(home)}) as daemons:
+    with subprocess.Popen(up, env=os.environ | {"TOWLINE_HOME": str(home), activity.SWITCH: "1"}) as daemons:
         while daemons.poll() is None:
             for site in sites:
                 (home / "queue.new").write_text("".join(_queue(site, layout, time.time() - start_at)))

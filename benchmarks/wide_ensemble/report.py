@@ -14,6 +14,7 @@ from pathlib import Path
 
 import numpy as np
 
+from benchmarks import store_activity
 from benchmarks.ensemble import lost_by_cause
 from benchmarks.wide_ensemble import samples, wire
 
@@ -174,6 +175,18 @@ class Report:
         for text, count in warnings.most_common(12):
             _row(f"Logged {count} times", text)
 
+    def stores(self):
+        """A table of its own. After a drain it covers each third of the move, and otherwise the whole run."""
+        hosts = [name for site in self._layout.storage_sites.values() for name in site.hosts]
+        paths = {path.parent.name: path for path in self._folder.rglob("log.gz")}
+        times = [self._began_at, self._record["ended_at"]]
+        if ordered_at := self._record.get("move_ordered_at"):
+            starts = [line["at"] for story in self._stories.values() for line in story if line["kind"] == "started"]
+            times = np.linspace(ordered_at, max((at for at in starts if at > ordered_at), default=times[1]), 4)
+        for since_at, until_at in itertools.pairwise(times):
+            print(f"\nThe store servers from {since_at - times[0]:.0f} to {until_at - times[0]:.0f} s.", end=" ")
+            store_activity.tell({name: paths[name] for name in hosts if name in paths}, since_at, until_at)
+
     def story(self, job):
         for line in self._record["stories"][job]:
             print(f"{line['at'] - self._began_at:7.1f} {line['kind']}: {line['text']}", line.get("figures") or "")
@@ -187,5 +200,7 @@ def run(layout, folder, stories):
         print("| | |\n|---|---|")
         for part in (report.makespan, report.phases, report.move, report.machines, report.last_members, report.logs):
             part()
-        if not report.check_results():
+        is_right = report.check_results()
+        report.stores()
+        if not is_right:
             sys.exit("a result is wrong")

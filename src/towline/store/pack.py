@@ -29,6 +29,7 @@ from towline.protocol.store import Hold
 from towline.protocol.versions import check_version
 from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError
 from towline.store.pool import LEAST_POOLED_BYTES, borrow, whole_pages
+from towline.store.spent import Timed
 
 PACK_VERSION = 1
 MAX_PACK_BYTES = 1 << 30
@@ -206,7 +207,8 @@ class GrowingPack:
                     return
                 self._file, offset = self._file or self._create(), self._end
                 places, self._end = lay_out(self._name, offset, chunks)
-            self._file.write(offset, [chunks[place.digest] for place in places])
+            with Timed("disk write"):
+                self._file.write(offset, [chunks[place.digest] for place in places])
             with self._lock:  # only now, so that the table never names a chunk that is not in the file
                 self.places += places
         except OSError as error:
@@ -216,7 +218,7 @@ class GrowingPack:
         """Adds the table, syncs and closes. Returns the table's hash."""
         ending, table_hash = encode_ending(self.places)
         if self._file:
-            with contextlib.closing(self._file):
+            with contextlib.closing(self._file), Timed("disk sync"):
                 if not self.failure:
                     self._file.finish(self._end, ending)
         if self.failure:

@@ -31,6 +31,7 @@ from towline.protocol.identity import Identity
 from towline.protocol.store import Roster
 from towline.store.api import MAX_CHUNK_BYTES, Data, ErrorCode, StoreError, digest_of
 from towline.store.pool import LEAST_POOLED_BYTES, borrow, hash_once
+from towline.store.spent import Timed
 
 WIRE_VERSION = 3
 MAX_CHUNKS = 1024  # in one message, and together at most MAX_CHUNK_BYTES
@@ -314,7 +315,8 @@ class Wire:
     def _write(self, data: memoryview) -> None:
         while data:
             try:
-                data = data[self._sock.send(data) :]
+                with Timed("send"):
+                    data = data[self._sock.send(data) :]
             except BlockingIOError:
                 # A server that has no room for more chunks yet stops reading, but says that it is alive.
                 self._sock.recv(1, socket.MSG_PEEK | socket.MSG_DONTWAIT)
@@ -395,7 +397,10 @@ class Wire:
         buffer = borrow(min(len(data), _FRAME_BYTES) + SEALED_OVERHEAD_BYTES)
         for at in range(0, len(data), _FRAME_BYTES):
             plain = data[at : at + _FRAME_BYTES]
-            self._framing.open_into(self._fill(buffer[: len(plain) + SEALED_OVERHEAD_BYTES]), plain)
+            with Timed("receive"):
+                frame = self._fill(buffer[: len(plain) + SEALED_OVERHEAD_BYTES])
+            with Timed("decrypt"):
+                self._framing.open_into(frame, plain)
         if len(sizes) == 1:
             return dict([hash_once(data)])
         chunks: Chunks = {}

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import errno
 import logging
+import os
 from pathlib import Path
 
 from towline.host.disk import sync_directory
@@ -11,13 +12,14 @@ from towline.host.folder_owner import claim_folder
 from towline.host.home import Home
 from towline.host.private_places import note_data_folder
 from towline.host.sqlite import close_to_others
-from towline.host.tasks import Wakeup, together
+from towline.host.tasks import Wakeup, first_of, together
 from towline.net.network import Network
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import StoreConfig
 from towline.protocol.identity import Identity
 from towline.store.api import StoreError
 from towline.store.fleet import Fleet
+from towline.store.server import activity
 from towline.store.server.blobs import Blobs, DiskBlobs
 from towline.store.server.bucket_folders import choose_folder
 from towline.store.server.chunk_store import ChunkStore
@@ -148,7 +150,8 @@ async def serve(home: Home, site: str, index: int) -> None:
     stores = home.deployment.sites[site].stores if site in home.deployment.sites else []
     if not 0 <= index < len(stores):
         raise Refusal(f"{home.file} has no store {index} at {site}")
-    await keep_serving(Network(home, Identity("store", str(index), site)), stores[index])
+    serving = keep_serving(Network(home, Identity("store", str(index), site)), stores[index])
+    await (first_of(serving, activity.log_activity) if os.environ.get(activity.SWITCH) else serving)
 
 
 async def keep_serving(network: Network, config: StoreConfig) -> None:

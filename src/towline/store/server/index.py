@@ -30,6 +30,7 @@ from towline.host.sqlite import MAX_VARIABLES, create_private, is_damaged, is_fu
 from towline.host.tasks import batches, watched
 from towline.host.threads import ThreadPool
 from towline.protocol.versions import check_version
+from towline.store import spent
 from towline.store.api import StoreError
 
 INDEX_VERSION = 3
@@ -316,6 +317,7 @@ class Index:
                         future.set_result(result)
                 if self._writer.total_changes != changed_before:  # else it had nothing to sync
                     self._commits_s.append(now_s() - self._committing_since_s)
+                    spent.note("commit", self._commits_s[-1])
             self._committing_since_s = math.inf
 
     def _commit(self, changes: list[Change[Any]], frees_room: bool) -> list[Any]:

@@ -15,6 +15,7 @@ from typing import TypeVar
 
 from towline.host.clock import now_s
 from towline.host.threads import ThreadPool
+from towline.store import spent
 from towline.store.hangs import HUNG_AFTER_S, SURELY_HUNG_S, TIMES_SLOWER
 from towline.store.server.blobs import as_store_error
 
@@ -75,7 +76,7 @@ class Reads:
             yield
         finally:
             del self._under_way[read]
-            took_s = (now := now_s()) - read.began_s
+            spent.note("disk read", took_s := (now := now_s()) - read.began_s)
             if took_s < self.limit_s and (took_s > self._longest_s or now > self._longest_ended_s + self.limit_s):
                 self._longest_s, self._longest_ended_s = took_s, now
 

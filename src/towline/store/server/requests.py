@@ -96,6 +96,7 @@ from towline.store.server.roots import Roots
 from towline.store.server.sending import Sender, Sending
 from towline.store.server.shared_connection import AnsweringEnd, LargeReplies
 from towline.store.server.window import Kind, Window
+from towline.store.spent import Timed, note
 from towline.store.wire import MAX_HEADER_BYTES, MAX_LEADER_HEADER_BYTES, Chunks, Exchange, Header, Wire, decode
 
 _TRANSFERS_AT_ONCE = 32  # of each kind and for each site, so that one cannot starve or deadlock another
@@ -180,7 +181,8 @@ class Requests:
 
     async def _answer_itself(self, request: Request) -> object:
         try:
-            answer = await self._answer(self._fleet.network.identity, request, {})
+            with Timed(f"{type(request).__name__} by store"):
+                answer = await self._answer(self._fleet.network.identity, request, {})
         except StoreError as error:
             raise self._named(error) from None
         return answer.found if isinstance(answer, Sending) else answer
@@ -193,6 +195,7 @@ class Requests:
         return self._store.index.lag_s, self._store.medium.hung_s
 
     async def serve(self, link: Link) -> None:
+        note("dialled", 0.0)
         if link.is_shared:
             return await AnsweringEnd(link, self._serve_one, self._disk_state, self._large_replies).run()
         most_bytes = MAX_LEADER_HEADER_BYTES if link.peer.role == "coordinator" else MAX_HEADER_BYTES
@@ -213,6 +216,10 @@ class Requests:
         except StoreError as error:
             await wire.read_chunks(header)
             return await wire.refuse(error)
+        with Timed(f"{type(request).__name__} by {wire.peer.role}"):
+            await self._serve_request(wire, header, request)
+
+    async def _serve_request(self, wire: Exchange, header: Header, request: Request) -> None:
         async with self._turn(wire, request, sum(header.sizes)):
             chunks = await wire.read_chunks(header)
             try:

@@ -147,7 +147,7 @@ class Dealer:
         """Returns the fetches that are to begin now."""
         dealt, health, now = list[Share](), self._health(), now_s()
         stalled = {share.culprit for share in self.shares}
-        behind = {share.target for share in self.shares if share.sealed_s < now - _SEALED_S}
+        behind = self._behind()
         saturated: dict[int, set[Server]] = defaultdict(set)  # by urgency: the sources that can be dealt no more
 
         for want in sorted(
@@ -180,6 +180,10 @@ class Dealer:
                     if not (share and want.queues[source].sizes):
                         sources.remove(source)
         return dealt
+
+    def _behind(self) -> set[Server]:
+        latest_s = now_s() - _SEALED_S
+        return {share.target for share in self.shares if share.sealed_s < latest_s}
 
     def _backlog_s(self, want: Want, source: Server) -> float:
         return want.queues[source].size_bytes / (self._load(source, source.site).bytes_s or 1.0)
@@ -403,6 +407,21 @@ class Dealer:
         for server, load in zip((share.source, share.target), self._loads_of(share), strict=True):
             if culprit and server is not culprit:
                 load.moving.pop(share, None)
+
+    def standing(self) -> dict[str, float]:
+        """What holds the copies back at this instant, for a log. Call it after `deal`."""
+        queued = {source for want in self.wants for source, queue in want.queues.items() if queue.sizes}
+        loads = [self._load(source, source.site) for source in queued]
+        full = sum(len(load.moving) >= load.places for load in loads)
+        return {
+            "sources with all places taken": full,
+            "sources without a target": len(loads) - full,
+            "targets behind with their disks": len(self._behind()),
+            "fetches repeated": sum(share.is_released for share in self.shares),
+            "MB queued": sum(want.queued_bytes for want in self.wants) / 1e6,
+            "MB moving": sum(share.size_bytes for share in self.shares if share.is_moving) / 1e6,
+            "MB being stored": sum(share.size_bytes for share in self.shares if not share.is_moving) / 1e6,
+        }
 
     def describe(self, want: Want) -> str:
         """What it is waiting for, for a log."""

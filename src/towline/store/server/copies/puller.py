@@ -29,6 +29,7 @@ from towline.protocol.store import (
     SealPack,
 )
 from towline.protocol.transfers import Urgency
+from towline.store import spent
 from towline.store.api import StoreError
 from towline.store.fleet import Fleet
 from towline.store.remote import DOUBT_S, Quiet, Server
@@ -215,11 +216,14 @@ class Puller:
         dealer, review_at_s = self._dealer, now_s() + _REVIEW_S
         while dealer.wants:
             self._has_news.clear()
-            if now_s() >= review_at_s:
+            if is_review := now_s() >= review_at_s:
                 review_at_s = now_s() + _REVIEW_S
                 dealer.review()
-            for share in dealer.deal():
-                self._fleet.background.start(self._watch_over(share))
+            with spent.Timed("deal"):
+                for share in dealer.deal():
+                    self._fleet.background.start(self._watch_over(share))
+            for what, amount in dealer.standing().items() if is_review else ():
+                spent.note(f"dealer: {what}", amount)
             for hold in [hold for hold, want in self._offered.items() if want.is_over]:
                 dealer.close(self._offered.pop(hold))
             self._dealt.notify()
@@ -246,7 +250,9 @@ class Puller:
         refusal = None
         try:
             request = self._request_for(share)
-            fetched: Fetched = await share.target.call(request, Fetched)
+            with spent.Timed("dealt fetch"):
+                fetched: Fetched = await share.target.call(request, Fetched)
+            spent.note("dealt MB", share.size_bytes / 1e6)
             failure = StoreError(fetched.failure) if fetched.failure else None
             self._dealer.note_received(share, fetched.arrived, fetched.lacking, failure)
             self._deal_soon()
