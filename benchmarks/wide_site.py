@@ -23,6 +23,7 @@ from tests.support.lab import running_lab, site, trace, wait_until
 from towline.client import Client, Job
 
 SITES = ("east", "west")
+LEAST_LINK_BYTES_S = 400e6  # the link is never the limit
 SETTLE_S = 3  # in which started ranks fill their memory
 
 
@@ -114,10 +115,13 @@ def describe(args):
         "max_nodes_per_pilot": 1 if args.scene == "storm" else args.nodes,
         "max_pilots_queued_or_running": max(32, 2 * args.nodes),
         "node_bytes_s": args.card_mb_s * 1e6,
+        "uplink_bytes_s": (link_bytes_s := max(LEAST_LINK_BYTES_S, 2e6 * args.hosts * args.card_mb_s)),
         "storage_bytes_s": args.hosts * args.card_mb_s * 1e6,
         "notice_s": 2 * cards_s(args, args.hosts),
     }
-    return trace(*(site(name, wall_limit_s=3600, **shape) for name in SITES), rtt_ms=args.rtt_ms)
+    return trace(
+        *(site(name, wall_limit_s=3600, **shape) for name in SITES), rtt_ms=args.rtt_ms, link_bytes_s=link_bytes_s
+    )
 
 
 def main():
@@ -132,9 +136,11 @@ def main():
     parser.add_argument(
         "--slow", type=float, default=0.2, help="the slow host's share of its card; 1 for no second move"
     )
+    parser.add_argument("--no-shared-storage", action="store_true", help="also at a site of few hosts")
     parser.add_argument("--logs", type=Path, help="copy the daemons' logs here")
     args = parser.parse_args()
     hosts = {"stores": args.hosts, "gateways": args.hosts, "stores_beside_gateways": True}
+    hosts |= {"shared_storage": []} if args.no_shared_storage else {}
     with tempfile.TemporaryDirectory() as name:
         (inputs := Path(name) / "in").mkdir()
         subprocess.run(["mpicc.mpich", "-O2", "-o", inputs / "member", SOURCE], check=True)
