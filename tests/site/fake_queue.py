@@ -17,10 +17,22 @@ QUEUE = Path(os.environ["FAKE_QUEUE"])
 KILL_DELAY_S = 1.0
 
 
-def alive(session):
+def look_at(pid):
+    """Its state and its start time. A busy machine gives an id to another process within a minute."""
     with contextlib.suppress(OSError):
-        return Path(f"/proc/{session}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
-    return False
+        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+        return fields[0], fields[19]
+    return None, None
+
+
+def session_of(process):
+    return f"{process.pid}.{look_at(process.pid)[1]}"
+
+
+def alive(session):
+    pid, began = session.split(".")
+    state, found = look_at(pid)
+    return found == began and state != "Z"
 
 
 def is_reached(destination):
@@ -39,7 +51,7 @@ def start(command, name, nodes, output, **facts):
         env |= {"PBS_JOBNAME": name, "BASH_ENV": str(QUEUE / "profile")}
         (QUEUE / "profile").write_text(f"PATH={QUEUE}:$PATH\n")
         process = subprocess.Popen(command, stdout=log, stderr=log, env=env, start_new_session=True)
-    job = {"name": name, "nodes": nodes, "session": process.pid, "state": "R", **facts}
+    job = {"name": name, "nodes": nodes, "session": session_of(process), "state": "R", **facts}
     (QUEUE / f"{process.pid}.draft").write_text(json.dumps(job))
     (QUEUE / f"{process.pid}.draft").rename(QUEUE / f"{process.pid}.server.job")
     return f"{process.pid}.server"
@@ -47,9 +59,11 @@ def start(command, name, nodes, output, **facts):
 
 def send(job, signum):
     """To the job's own session, and to that of each task that pbsdsh has started."""
-    for session in (job["session"], *(int(file.suffix[1:]) for file in QUEUE.glob(f"{job['name']}.task.*"))):
-        with contextlib.suppress(ProcessLookupError):
-            os.killpg(session, signum)
+    tasks = (file.name.rpartition(".task.")[2] for file in QUEUE.glob(f"{job['name']}.task.*"))
+    for pid, began in (session.split(".") for session in (job["session"], *tasks)):
+        if look_at(pid)[1] in (began, None):  # a group may outlive its leader
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(int(pid), signum)
 
 
 def end(job):
@@ -108,7 +122,7 @@ def qdel(arguments):
 def pbsdsh(arguments):
     assert arguments[0] == "-n" and arguments[2] == "--"
     task = subprocess.Popen(arguments[3:], env={"HOME": os.environ.get("HOME", "/")}, start_new_session=True)
-    (QUEUE / f"{os.environ['PBS_JOBNAME']}.task.{task.pid}").touch()
+    (QUEUE / f"{os.environ['PBS_JOBNAME']}.task.{session_of(task)}").touch()
     signal.signal(signal.SIGTERM, lambda *_: (task.terminate(), os._exit(1)))
     sys.exit(task.wait())
 
