@@ -71,6 +71,17 @@ Where the last column has `-n`, the job was made smaller to fit there.
 
 So 19 of 21 ran, and 17 did before the two fixes. Of the longer ones that were only read, FESOM's `job_albedo_chain` would fail at `sshare`.
 
+### After the rules that replaced the guesses
+
+Both `deaa6be6` and `1f2d0dd5` were given every script with `#SBATCH` or `#PBS` lines in nine of those repositories, each alone in a folder.
+
+| Check | Result |
+|---|---|
+| `submit --dry-run` of 363 scripts, on one machine and with whole nodes of 128 cores | Both releases accept the same 261. They refuse the same 102, which the missing neighbours may explain, so those show nothing. Only whole-node scripts change their size. |
+| 16 of the table's scripts, run with a stub model and a `module` that does nothing | The same exit status and ranks under both. 15 ran, and `job_mpi.pbs` needs more slots than the machine has. |
+
+ECCO's three scripts were not tried again. Of real models, only those in the test suite were: NWChem and LAMMPS.
+
 ## Left open
 
 - `scontrol requeue`, `sinfo` and `sshare` have no stand-in.

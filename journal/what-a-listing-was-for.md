@@ -49,6 +49,8 @@ That deleted the rules on alike names, on gatherings, on counts and on a job's o
 
 **What it costs.** Sound jobs fail that used to pass: a member that picks its own files from a shared folder with `restart.$ID.*` or `os.listdir`, if another's have arrived by then. Of the 58 scripts in the table of `tests/client/test_listings.py`, 18 now count more names, and none fewer.
 
+**Members' own files.** Members that share a folder mostly tell their files apart by `$1`, an exported variable or `$SLURM_JOB_ID`, and all of those failed for each other's files. The node that starts the script knows these values, so it writes them into the patterns of the text that it records (`shell/given_values.py`). It leaves alone a variable that the script mentions in any other way, and all of them if the script sources a file. Recording the pattern itself was weighed again. Only bash shows its current command, through symbols of its own that no release promises, and dash and csh show nothing. A value that the script computes, and Python's `glob` with an f-string, still stand for anything.
+
 **What is left.** Two listings of one folder by one kind of program are one record. So a pattern that the scripts show can still hide another that they do not, such as one in a script that the job has written.
 
 **Cylc and Snakemake.** Their jobs were exempt, since these tools submit a job only once its declared inputs exist. That says nothing of a file that a task reads without declaring it, or that the user edits while it waits. They now get the same check, without the folders in which the tools keep their own records.

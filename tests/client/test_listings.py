@@ -4,6 +4,7 @@ import pytest
 
 from towline.client.stale.listings import Folder, listing_of
 from towline.programs.name_uses import NameUses
+from towline.shell.given_values import with_given_values
 
 
 @pytest.mark.parametrize(
@@ -151,3 +152,27 @@ def test_a_pattern_in_a_folders_place_takes_no_plain_file(script):
 def test_a_name_that_has_gone_counts_unless_the_job_picks_one_or_tidies_up(script, counts):
     listing = listing_of(Folder(["/top/obs"], False, {"a": 0}, ()), {"shell": 1}, NameUses([script]))
     assert bool(listing.taken_ns("a", is_folder=False)) == counts
+
+
+@pytest.mark.parametrize(
+    ("script", "counted"),
+    [
+        ("set -euo pipefail\ncat out.$1.*", "2"),
+        ('ID="$1"; cat "out.${ID}".*', "2"),
+        ("#SBATCH --export=RUN\ncat out.$RUN.*", "3"),
+        ("ID=$(printf %03d $RUN)\ncat out.$ID.*", "003"),
+        ("shift; cat out.$1.*", "2 3 003"),
+        ("set -- 3; cat out.$1.*", "2 3 003"),
+        ("f() { cat out.$1.*; }; f 3", "2 3 003"),
+        ("cat out.$2.*", "2 3 003"),
+        ("RUN=2; cat out.$RUN.*", "2"),
+        ("((RUN--)); cat out.$RUN.*", "2 3 003"),
+        ("read RUN <next; cat out.$RUN.*", "2 3 003"),
+        (". ./settings; cat out.$RUN.*", "2 3 003"),
+    ],
+)
+def test_a_pattern_has_the_values_that_its_script_was_given_unless_that_may_change_them(script, counted):
+    text = with_given_values(f"{script}\nK=$KEY ./model $KEY", ["2", "*"], {"RUN": "3", "KEY": "secret"})
+    listing = listing_of(Folder(["/top"], True, {}, ()), {"shell": 1}, NameUses([text]))
+    assert [each for each in ("2", "3", "003") if listing.sought_ns(f"out.{each}.nc")] == counted.split()
+    assert "secret" not in text

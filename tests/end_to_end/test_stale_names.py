@@ -62,6 +62,16 @@ def test_names_that_a_job_was_not_after_fail_nothing(jobs):
     assert jobs.outcome(jobs.let_end(reader)) == ("COMPLETED", "")
 
 
+@pytest.mark.parametrize(("others", "state"), [("8.a y.a 0.a", "COMPLETED"), ("7.b", "FAILED")])
+def test_members_tell_their_files_apart_by_an_argument_a_variable_or_their_ids(jobs, others, state):
+    jobs.sh("touch m1/7.a m1/x.a")
+    uses = "touch m1/$SLURM_JOB_ID.a; cat m1/$1.* m1/$RUN.* m1/$SLURM_JOB_ID.*"
+    (jobs.towline.cwd / "member").write_text(f"#!/bin/sh\n{GATE}; {uses}\n")
+    reader = jobs.sh("RUN=x sbatch --parsable member 7")
+    jobs.await_end(jobs.submit(f"cd m1; touch {others}"))
+    assert jobs.outcome(jobs.let_end(reader))[0] == state
+
+
 @pytest.mark.parametrize("by_job", [False, True])
 def test_a_removed_name_that_a_job_passes_on_its_way_to_the_newest_fails_nothing(jobs, by_job):
     jobs.sh(f"{FILES}; echo 1 | tee restart_1.nc restart_2.nc; ln -s ../era.0 m2/1; touch m2/2")

@@ -227,6 +227,10 @@ class Workspace:
             env["NUMBA_CACHE_DIR"] = f"{scratch}/numba-cache"
         return RankSetup(env=env, preload=[NATIVE_DIR / "libtowline-files.so"])
 
+    def note_given(self, arguments: Sequence[str], env: Mapping[str, str]) -> None:
+        """Of the batch script that starts on this node."""
+        self._replica.uses.given = list(arguments), dict(env)
+
     def real_path(self, shown: bytes) -> Path | None:
         """Where an absolute path of the submitter's leads on this node, if that is among the job's files."""
         return self._replica.mounts.real_path(shown)

@@ -36,7 +36,7 @@ from towline.pilot.node.environment import build_environment, find_executable, o
 from towline.pilot.node.output import Output
 from towline.pilot.node.scripts import step_notes
 from towline.pilot.node.scripts.queue_desk import QueueDesk
-from towline.pilot.node.scripts.script_start import STARTER, place_script, starter_argv
+from towline.pilot.node.scripts.script_start import STARTER, place_script, script_arguments, starter_argv
 from towline.pilot.node.scripts.stand_ins import CannotLaunch, Launcher, StandIns
 from towline.pilot.node.scripts.step_environment import launched_environment
 from towline.pilot.node.scripts.step_shell import keeping_functions
@@ -185,6 +185,7 @@ class RankProcesses:
         with self._starting(program.argv[0]):
             if self._spec.queue and step.number == MAIN:
                 executable, argv = STARTER, starter_argv(self._spec, self._known_id(), env)
+                self._files.note_given(script_arguments(self._spec), env)
             else:
                 executable, argv = find_executable(program, self._files.cwd, self._bundle, env), program.argv
             if self._spec.batch and step.is_serial:

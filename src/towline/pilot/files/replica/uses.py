@@ -34,6 +34,7 @@ from towline.host.layouts.files import (
 from towline.pilot.files.replica.file_table import Record
 from towline.pilot.files.replica.model import Inode, Model, is_changed_input
 from towline.pilot.run_directory import RunPath
+from towline.shell.given_values import with_given_values
 from towline.store.looks import MOST_PATHS, add_look, joined_looks
 from towline.store.paged.names import OUTPUT_TOPS, input_index, is_input, path_in_tree
 from towline.store.tree import WAS_PUT, Lister, Sights
@@ -88,6 +89,7 @@ class Uses:
         self.reads: dict[int, int] = {}
         self.sights = Sights()
         self.script: RunPath | None = None  # it exists once the script has started on this node
+        self.given: tuple[list[str], dict[str, str]] | None = None  # the script's arguments and variables
         self.read_earlier = set[int]()  # the indexes of the inputs that any node had read before the restore
         self._opened = set[int]()  # or rewound since the restore, after which a read that goes on is logged again
         self._recent = deque[bytes](maxlen=_MOST_RECENT_LOOKS)  # keys of `looks`
@@ -98,9 +100,10 @@ class Uses:
         return self.keeps_reads or self.has_success_check
 
     def sights_so_far(self) -> Sights | None:
-        if self.script and not self.sights.script:
+        if self.script and (self.given or not self.sights.script):
             with contextlib.suppress(OSError), open(self.script.open(os.O_RDONLY), "rb") as file:
-                self.sights.script = file.read(_MOST_SCRIPT_BYTES)
+                text, given, self.given = os.fsdecode(file.read(_MOST_SCRIPT_BYTES)), self.given, None
+                self.sights.script = os.fsencode(with_given_values(text, *given) if given else text)
         return joined_sights([self.sights]) if self.keeps_reads else None
 
     def split_at_appends(self, records: Sequence[Record]) -> Iterator[Sequence[Record]]:

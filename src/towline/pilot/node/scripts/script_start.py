@@ -32,6 +32,14 @@ def starter_argv(spec: JobSpec, job: JobId, env: Mapping[str, str]) -> list[str]
     return [STARTER.name, queue.directory, umask, str(flags), own_path, f"{RUN_PATH}/{SPARE_SCRIPT}", *files, *command]
 
 
+def script_arguments(spec: JobSpec) -> list[str]:
+    """Empty if the job does not show where they begin."""
+    argv, own = spec.programs[0].argv, f"{RUN_PATH}/{SCRIPT_FILE}"
+    if spec.queue and spec.queue.copy:
+        return argv[spec.queue.copy.replaced_words :]
+    return argv[argv.index(own) + 1 :] if own in argv else []
+
+
 def place_script(queue: QueueJob, bundle: Path | None, run_dir: RunPath) -> None:
     """A job that an earlier release's client has submitted has no copy, and runs its script where that lies."""
     if text := (bundle / queue.copy.file).read_bytes() if queue.copy and bundle else queue.script:
