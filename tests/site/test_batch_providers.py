@@ -3,6 +3,7 @@
 import asyncio
 import json
 import random
+import subprocess
 from pathlib import Path
 
 import msgspec
@@ -133,3 +134,18 @@ async def test_a_pbs_pilot_that_dies_between_two_polls_shows_its_last_output(des
         while not (ended := [each for each in await provider.poll() if each.state == "ended"]):
             await asyncio.sleep(0.1)
     assert "modul: command not found" in ended[0].detail
+
+
+@pytest.mark.parametrize(
+    ("signals", "status", "sleeps_s"),
+    [(["TERM"], 0, []), (["USR1", "TERM", "TERM"], 0, []), (["TERM"], 1, [1]), (["USR1"], 1, [0])],
+)
+def test_a_slurm_pilot_holds_its_nodes_only_while_a_proxy_may_be_using_its_grace(
+    describe, tmp_path, signals, status, sleeps_s
+):
+    """This `srun` signals the script as the queue would, and then ends."""
+    srun = f"srun() ({''.join(f'kill -{name} $$; ' for name in signals)}exit {status})"
+    provider = open_provider(describe(SlurmConfig(setup=[srun, 'sleep() { echo "$1"; }']), **BATCH), "here")
+    (tmp_path / "script").write_text(provider._script(PilotRequest(id="p", nodes=2)))
+    done = subprocess.run(["/bin/bash", tmp_path / "script"], capture_output=True, text=True)
+    assert (done.returncode, list(map(float, done.stdout.split()))) == (0, sleeps_s)

@@ -130,6 +130,20 @@ while [ -n "$(jobs -pr)" ]; do wait; done
 """
 
 
+def launcher_script(site: Site, launcher: str, setup: str) -> str:
+    """Like `batch_script`, for one launcher that succeeds only once all proxies have ended.
+
+    Nobody then needs the rest of the grace, for which a successor would have to wait.
+    """
+    return f"""#!/bin/bash -l
+{setup}
+towline_grace_s=0
+trap : USR1
+trap towline_grace_s={site.config.kill_after_term_s} TERM
+{launcher} || sleep $towline_grace_s
+"""
+
+
 class PilotFiles:
     """Each pilot's script and output, where the agent and the compute nodes both see them. They are kept a week."""
 

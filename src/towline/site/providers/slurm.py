@@ -196,8 +196,8 @@ class SlurmProvider:
         start = f"""export TOWLINE_MEMORY_MB={_LEAST_NODE_MEMORY if wants_all else granted_mb}
 unset SLURM_CLUSTERS SLURM_MEM_PER_CPU SLURM_MEM_PER_NODE
 export SLURM_OOM_KILL_STEP=0  # the proxy must outlive a rank that runs out of memory, to report it
-{srun} &"""
-        return shell.batch_script(self._site, start, shell.setup_lines(self._config))
+{srun}"""
+        return shell.launcher_script(self._site, start, shell.setup_lines(self._config))
 
     async def poll(self) -> list[Listed]:
         options = [f"--user={os.getuid()}", "--all", "--states=all", "--noheader", "--noconvert", f"--format={_FORMAT}"]
