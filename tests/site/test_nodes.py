@@ -6,7 +6,7 @@ import sys
 import pytest
 
 from towline.client import Client, Job
-from towline.host.resources import memory_limit_bytes
+from towline.host.resources import memory_limit_bytes, spare_bytes
 from towline.net import interfaces
 from towline.protocol.deployment import AgentConfig
 from towline.protocol.providers import LocalConfig, SlurmConfig
@@ -29,6 +29,34 @@ def test_the_memory_limit_is_that_of_the_tightest_control_group(tmp_path, groups
         (tmp_path / path).parent.mkdir(parents=True, exist_ok=True)
         (tmp_path / path).write_text(text)
     assert memory_limit_bytes(tmp_path) == 1000
+
+
+@pytest.mark.parametrize("is_first_version", [False, True])
+@pytest.mark.parametrize(
+    ("limit", "usage", "spare"),
+    [(None, 9000, 10_240), (90_000, 9000, 10_240), (9500, 9000, 530), (19_230, 9000, 10_240)],
+)
+def test_spare_memory_is_the_least_of_the_machine_and_its_groups_with_their_cached_files(
+    tmp_path, is_first_version, limit, usage, spare
+):
+    files = {
+        "proc/meminfo": "MemTotal:  99 kB\nMemFree:    1 kB\nMemAvailable:      10 kB\nBuffers: 2 kB\n",
+        "proc/self/cgroup": "0::/job/step\n",
+        "sys/fs/cgroup/job/memory.max": limit or "max",
+        "sys/fs/cgroup/job/memory.current": usage,
+        "sys/fs/cgroup/job/memory.stat": "inactive_file 10\nactive_file 20\nslab 7",
+    }
+    if is_first_version:
+        files |= {
+            "proc/self/cgroup": "4:memory:/job/step\n0::/\n",
+            "sys/fs/cgroup/memory/job/memory.limit_in_bytes": limit or 2**63 - 4096,
+            "sys/fs/cgroup/memory/job/memory.usage_in_bytes": usage,
+            "sys/fs/cgroup/memory/job/memory.stat": "active_file 1\ntotal_inactive_file 10\ntotal_active_file 20",
+        }
+    for path, text in files.items():
+        (tmp_path / path).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / path).write_text(f"{text}\n".replace("\n\n", "\n"))
+    assert spare_bytes(tmp_path) == spare
 
 
 def test_a_faster_network_is_taken_only_if_the_sites_hosts_answer_on_it(monkeypatch):

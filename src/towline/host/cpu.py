@@ -2,7 +2,6 @@
 
 from collections.abc import Iterable
 from functools import cache
-from pathlib import Path
 
 VENDOR_PREFIX = "vendor:"  # followed by the vendor's name, it is listed among the features
 
@@ -23,13 +22,15 @@ def cpu_flags() -> list[str]:
     return sorted([*flags, VENDOR_PREFIX + "".join(_stated("vendor_id"))])
 
 
+@cache
 def can_mask_cpuid() -> bool:
     return "cpuid_fault" in _stated("flags")
 
 
 def _stated(field: str) -> list[str]:
-    lines = Path("/proc/cpuinfo").read_text().splitlines()
-    return next(line for line in lines if line.startswith(field)).partition(":")[2].split()
+    """Of the first processor. The kernel takes its time to describe each further one."""
+    with open("/proc/cpuinfo") as lines:
+        return next(line for line in lines if line.startswith(field)).partition(":")[2].split()
 
 
 def missing_flags(needed: Iterable[str]) -> list[str]:

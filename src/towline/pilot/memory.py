@@ -32,8 +32,8 @@ def resident_bytes(pid: int) -> int:
 
 def oom_kills() -> int:
     """How many processes the kernel has killed on this node, for the node's memory or for a control group's."""
-    counters = dict(line.split() for line in Path("/proc/vmstat").read_text().splitlines())
-    return int(counters.get("oom_kill", 0))
+    with open("/proc/vmstat", "rb", buffering=0) as counters:
+        return int(counters.read().partition(b"\noom_kill ")[2].partition(b"\n")[0] or 0)
 
 
 def sacrifice_first(pid: int) -> None:

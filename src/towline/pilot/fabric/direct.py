@@ -26,7 +26,8 @@ _MAX_SOCKETS_PER_RANK = 24  # transport/carriers.h has room for 32
 # A socket costs a descriptor, and time in each of the rank's polls. A rank's first few are given early, and the rest
 # are kept for the pairs that prove busy, unless there are enough for all.
 _EARLY_SOCKETS_PER_RANK, _BUSY_RECORDS = 12, 64
-_FIRST_LOOK_S, _LAST_LOOK_S = 0.01, 0.25
+# Ranks ask for a look when a pair has earned an early socket. Unasked looks are a tenth of the step's age apart.
+_FIRST_LOOK_S, _LAST_LOOK_S = 0.01, 2.0
 _LOOKING_SHARE = 0.02  # of a core, at most, once a look is long
 _DRAIN_EVERY_S = 0.001
 _READ_BYTES = 1 << 20

@@ -9,14 +9,13 @@ import contextlib
 import ctypes
 import mmap
 import os
-import re
 import weakref
 from collections.abc import Iterable, Mapping
 from concurrent.futures import Executor
-from pathlib import Path
 
 from towline.host.clock import now_s
 from towline.host.descriptors import memfd_create
+from towline.host.resources import spare_bytes
 from towline.pilot.memory import family, own_bytes
 from towline.pilot.process import procfs
 from towline.pilot.process.remote_process import Call
@@ -128,33 +127,3 @@ class Buffers:
             self._watching.cancel()
             self._drop()
             self._threads.submit(pool.release_idle)
-
-
-def spare_bytes() -> int:
-    """What can still be allocated, on the node and within the pilot's control groups."""
-    spare = [_numbers(Path("/proc/meminfo"))["MemAvailable"] << 10]
-    for line in Path("/proc/self/cgroup").read_text().splitlines():
-        _, controllers, group = line.split(":", 2)
-        if not controllers:
-            spare += _spare_in_groups(Path("/sys/fs/cgroup"), group, "max", "current", "")
-        elif "memory" in controllers.split(","):
-            spare += _spare_in_groups(
-                Path("/sys/fs/cgroup/memory"), group, "limit_in_bytes", "usage_in_bytes", "total_"
-            )
-    return min(spare)
-
-
-def _spare_in_groups(mount: Path, group: str, limit: str, usage: str, prefix: str) -> list[int]:
-    spare = []
-    leaf = Path(group.lstrip("/"))
-    for directory in (mount / path for path in (leaf, *leaf.parents)):
-        with contextlib.suppress(OSError, ValueError, KeyError):  # no such controller here, or no limit
-            limit_bytes = int((directory / f"memory.{limit}").read_text())
-            counts = _numbers(directory / "memory.stat")
-            cached_bytes = counts[f"{prefix}inactive_file"] + counts[f"{prefix}active_file"]
-            spare.append(limit_bytes - int((directory / f"memory.{usage}").read_text()) + cached_bytes)
-    return spare
-
-
-def _numbers(path: Path) -> dict[str, int]:
-    return {name: int(number) for name, number in re.findall(r"^(\w+):? +(\d+)", path.read_text(), re.MULTILINE)}
