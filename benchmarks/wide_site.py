@@ -5,8 +5,9 @@ scripts/with-namespaces python -m benchmarks.wide_site SCENE, where SCENE is one
     move     one wide member moves, and then does so again with one slow host at each site
     storm    many members get notice at once, with twice the time that the hosts need to save them all
     launch   many nodes start the same program at once
+    steady   the site has no jobs, and then many that only take checkpoints; it prints what the daemons cost
 
-Each prints last its time over the least that the cards allow.
+Each of the others prints last its time over the least that the cards allow.
 """
 
 import argparse
@@ -24,6 +25,7 @@ from towline.client import Client, Job
 
 SITES = ("east", "west")
 LEAST_LINK_BYTES_S = 400e6  # the link is never the limit
+WATCHED_S, CUT_EVERY_S = 30, 10
 SETTLE_S = 3  # in which started ranks fill their memory
 
 
@@ -87,6 +89,27 @@ class Scenes:
         )
         return waits_s[-1] / limit_s
 
+    def steady(self):
+        """The costs for each GB assume that every cut is made on time."""
+        args, client = self._args, self._client
+
+        def watch(label):
+            ledger, began_at = CpuLedger(self._lab), time.time()
+            time.sleep(WATCHED_S)
+            ledger.look()
+            print(f"{label}, core-s in {WATCHED_S} s: {ledger}")
+            tell_of_lab(self._lab, began_at)
+            return ledger
+
+        time.sleep(WATCHED_S)  # the servers dial each other
+        watch("With no jobs")
+        client.drain("west")
+        jobs = [self._submit(1, args.rank_mb, seed, checkpoint_every=f"{CUT_EVERY_S}s") for seed in range(args.nodes)]
+        wait_until(lambda: all(each.state == "running" for each in client.jobs(jobs)), 300)
+        client.drain("west", draining=False)
+        time.sleep(2 * CUT_EVERY_S)
+        print(watch("With cuts").costs(state_bytes(args) * WATCHED_S / CUT_EVERY_S))
+
     def launch(self):
         """The limit lets every node's card take the software once, which needs nodes that pass it on."""
         self._client.drain("west")
@@ -126,7 +149,7 @@ def describe(args):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("scene", choices=["move", "storm", "launch"])
+    parser.add_argument("scene", choices=["move", "storm", "launch", "steady"])
     parser.add_argument("--hosts", type=int, default=8, help="at each site, each with a store server and a gateway")
     parser.add_argument("--nodes", type=int, default=16)
     parser.add_argument("--slots", type=int, default=1, help="on each node")
@@ -150,7 +173,8 @@ def main():
             finally:
                 if args.logs:
                     shutil.copytree(lab.files.logs, args.logs, dirs_exist_ok=True)
-    print(f"{ratio:.2f} times the limit")
+    if ratio:
+        print(f"{ratio:.2f} times the limit")
 
 
 if __name__ == "__main__":
