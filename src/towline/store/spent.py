@@ -3,8 +3,9 @@
 Any thread may add to them. They take no lock, so a rare addition may be lost.
 """
 
-import time
 from collections import defaultdict
+
+from towline.host.clock import now_s
 
 Totals = dict[str, list[float]]  # a count and a sum, by name
 
@@ -31,7 +32,7 @@ class Timed:
         self._name = name
 
     def __enter__(self) -> None:
-        self._began_s = time.perf_counter()
+        self._began_s = now_s()
 
     def __exit__(self, *_: object) -> None:
-        note(self._name, time.perf_counter() - self._began_s)
+        note(self._name, now_s() - self._began_s)
