@@ -11,6 +11,7 @@ from typing import NamedTuple
 from towline.batch.directives import directives_in
 from towline.batch.launchers.launcher_flags import Allocation, CannotHonour, UnknownFlag, read_request
 from towline.host.elf import is_elf
+from towline.programs.containers import refuse_container_script
 from towline.programs.module_system import ModuleSystem
 from towline.protocol.base import Refusal
 from towline.protocol.queue_commands import LAUNCHER, REFUSED, REFUSED_REMEDY
@@ -41,7 +42,8 @@ def has_directives(path: Path) -> bool:
 def command_of(argv: Sequence[str], path: Path, start: ScriptStart) -> list[str]:
     """As under sbatch, the script need not be executable."""
     if shell_among(start.interpreter):
-        _refuse_commands(argv[0], read_script(path))
+        _refuse_commands(argv[0], text := read_script(path))
+        refuse_container_script(argv[0], text)
     command = command_for(start.interpreter, str(path), start.modules.home)
     is_direct = command == [*start.interpreter, str(path)] and os.access(path, os.X_OK)
     return list(argv) if is_direct else [*command, *argv[1:]]

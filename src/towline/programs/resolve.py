@@ -11,6 +11,7 @@ from towline.host.elf import Loaded, is_elf
 from towline.programs.batch_script import ScriptStart, command_of, find_script, has_directives
 from towline.programs.bundle import Bundle
 from towline.programs.commands import Commands
+from towline.programs.containers import refuse_container_command
 from towline.programs.elf import Binary, follow_needs, is_static, linkage
 from towline.programs.machine import Machine
 from towline.programs.makefiles import as_shell, read_makefiles, scripts_named_in
@@ -65,6 +66,7 @@ class Resolver:
     def resolve(self, ranks: int, argv: Sequence[str]) -> Program:
         if re.fullmatch(_LAUNCHERS, os.path.basename(argv[0])):
             raise Refusal(f"Towline takes the place of {argv[0]}: name the program itself")
+        refuse_container_command(argv)
         if sites := self._sites_program(argv[0]):
             self.add_command_line(argv[1:], is_python=sites.name.startswith("python"))
             return Program(ranks=ranks, argv=list(argv), executable=str(sites), source="site")

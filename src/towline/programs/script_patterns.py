@@ -95,7 +95,7 @@ def with_known_values(code: str, branches: Sequence[range] = ()) -> str:
 class ScriptPatterns:
     def __init__(self, texts: Sequence[str], names: Sequence[str]) -> None:
         """The first text is the job's script. `names` are those of the others' files."""
-        codes = ["\n".join(line for line in code_lines(text) if len(line) < LONGEST_LINE) for text in texts]
+        codes = list(map(_short_code, texts))
         shells: list[str] = []
         for text, code, name in zip(texts, codes, chain([""], names, repeat("?")), strict=False):
             shells.append(_without_quotes(code) if _is_shell(text, name, shells) else "")
@@ -117,12 +117,26 @@ class ScriptPatterns:
             self.unexplained.add("python")
 
 
-def _names_that_surely_run(code: str) -> set[str]:
+def code_that_surely_runs(text: str) -> str:
+    """Of a shell script: what is in no branch or function, without quotes, and with the values that are known."""
+    code = _without_quotes(_short_code(text))
+    return _outside_branches(with_known_values(code, branches_of(code, with_functions=False)))
+
+
+def _short_code(text: str) -> str:
+    return "\n".join(line for line in code_lines(text) if len(line) < LONGEST_LINE)
+
+
+def _outside_branches(code: str) -> str:
     parts, at = list[str](), 0
     for branch in sorted(branches_of(code, with_functions=True), key=lambda each: each.start):
         parts.append(code[at : branch.start])
         at = max(at, branch.stop)
-    return {_for_fnmatch(name) for word in re.findall(WORD, " ".join([*parts, code[at:]])) for name in word.split("/")}
+    return " ".join([*parts, code[at:]])
+
+
+def _names_that_surely_run(code: str) -> set[str]:
+    return {_for_fnmatch(name) for word in re.findall(WORD, _outside_branches(code)) for name in word.split("/")}
 
 
 def _for_fnmatch(name: str) -> str:
