@@ -443,10 +443,15 @@ async def test_a_thread_that_blocks_every_signal_is_refused(job, monkeypatch):
     assert await job.output() == "ready\n"
 
 
-async def test_too_many_processes_are_refused(job, monkeypatch):
-    monkeypatch.setattr(capture, "MAX_PROCESSES", 2)
-    await start_python(job, "children = [subprocess.Popen(['sleep', '100']) for _ in range(2)]")
-    with pytest.raises(CannotCut, match="one of more than 2 processes"):
+@pytest.mark.parametrize(
+    "start",
+    ["subprocess.Popen(['sleep', '100'])", "__import__('threading').Timer(1000, print).start()"],
+    ids=["processes", "threads"],
+)
+async def test_too_many_processes_are_refused(job, monkeypatch, start):
+    monkeypatch.setattr(capture, "MAX_THREADS", 2)
+    await start_python(job, f"children = [{start} for _ in range(2)]")
+    with pytest.raises(CannotCut, match="more than 2 processes and threads"):
         await job.cut()
 
 

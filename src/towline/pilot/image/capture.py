@@ -23,7 +23,7 @@ from towline.pilot.image.records import OpenFile, Place, ProcessImage, ProcessSt
 from towline.pilot.image.refusals import LikelyToStay, UnknownState, Unsupported
 from towline.pilot.image.timers import read_again_if_pending, read_timers
 from towline.pilot.process import layout, procfs
-from towline.pilot.process.pids import MAX_PROCESSES, PidTable
+from towline.pilot.process.pids import MAX_PROCESSES_AT_FIRST_LEVEL, MAX_THREADS, PidTable
 from towline.pilot.process.remote_process import Call, RemoteProcess
 from towline.protocol.levels import Since
 
@@ -124,7 +124,9 @@ def capture_rank(
 ) -> None:
     """Fills in `captured` with the processes `tops`, which are the rank parent's children, and their descendants."""
     parked = node.parked
-    image, tree = captured.image, list(tops)
+    image, tree, threads = captured.image, list(tops), 0
+    keeps_thread_ids = node.level >= Since.KEPT_THREAD_IDS
+    most_threads = MAX_THREADS if keeps_thread_ids else MAX_PROCESSES_AT_FIRST_LEVEL
     for pid in tree:
         tree += parked.children.get(pid, ())
         found = procfs.stat(pid)
@@ -132,18 +134,18 @@ def capture_rank(
         process = ProcessImage(**dict(zip(("pid", "parent", "group", "session"), ids, strict=True)), state=None)
         process.start_ticks = time.start_of(process.pid, found.field(22))
         image.processes.append(process)
+        threads += found.threads if keeps_thread_ids else 1
         if pid not in parked.remotes:
             process.wait_status = found.field(52)
             continue
         remote = parked.remotes[pid]
         try:
-            if len(tree) > MAX_PROCESSES:
-                raise Unsupported(f"is one of more than {MAX_PROCESSES} processes of its rank. Start fewer at once")
+            if threads > most_threads:
+                raise Unsupported(f"is in a rank of more than {most_threads} processes and threads. Start fewer")
             report = node.reports[pid]
             status = procfs.table(pid, "status")
             node.isolation.check(pid, status, parked.remotes, node.level)
             collect = report.collect_signals_again if report.can_collect_again(node.level) else None
-            keeps_thread_ids = node.level >= Since.KEPT_THREAD_IDS
             while True:  # until no timer has run out between the look at the signals and that at the timers
                 timers = read_timers(remote, pids, parked.since_s, collect, keeps_thread_ids=keeps_thread_ids)
                 before, status = status, procfs.table(pid, "status") if timers else status

@@ -19,7 +19,8 @@ from towline.pilot.process import procfs
 from towline.pilot.process.layout import RUN_DIR_FD
 from towline.pilot.run_directory import RunPath
 
-MAX_PROCESSES = 1023  # of one rank; the rank parent takes one more entry
+# The room in a restored rank's table, beside the rank parent's entry. The first release keeps no threads.
+MAX_THREADS, MAX_PROCESSES_AT_FIRST_LEVEL = 16383, 1023
 _RANK_VARIABLE = re.compile(rb"(?:^|\0)TOWLINE_RANK=(-?\d+)\0")
 _PAIR = packer(native.IdPair, "program host")
 _WINDOW = packer(native.IdWindow, "first_host host_limit first count share_first share_count")
