@@ -55,6 +55,7 @@ Each file records one decision: the problem, the options that were tried with th
 - [Counting slot-hours](accounts.md)
 - [A site in one command](adding-sites.md)
 - [Getting a credential to a cloud worker](cloud-credential.md)
+- [Launching a gang of EC2 workers](ec2-gangs.md)
 - [Heavy gangs](heavy-gangs.md)
 - [A queue of 100,000 jobs](long-queues.md)
 - [Moving at boundaries](moving-at-boundaries.md)

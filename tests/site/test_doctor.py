@@ -1,8 +1,10 @@
 import json
 import os
 import resource
+import sqlite3
 import tempfile
 import time
+from pathlib import Path
 
 import pytest
 
@@ -63,6 +65,31 @@ def test_it_warns_of_scratch_space_and_of_a_login_nodes_limits(describe, monkeyp
     home = describe(LocalConfig(), stores=[StoreConfig(address="unix:store", path=str(scratch))])
     warnings = [f"{each.text} {each.remedy}" for each in check_host(home, ["here"]) if each.verdict == "warn"]
     assert any("ulimit -t" in text for text in warnings) and any("purge" in text for text in warnings)
+
+
+@pytest.mark.parametrize(
+    ("nodes", "lacking"), [(900, set()), (1500, {"neighbours"}), (2000, {"neighbours", "open files"})]
+)
+def test_it_warns_if_the_host_has_no_room_for_the_sites_nodes(describe, monkeypatch, tmp_path, nodes, lacking):
+    limits = {resource.RLIMIT_NOFILE: (1024, 4096)}
+    monkeypatch.setattr(resource, "getrlimit", lambda kind: limits.get(kind, (resource.RLIM_INFINITY,) * 2))
+    (tmp_path / "most").write_text("1024\n")
+    monkeypatch.setattr("towline.doctor.host._MOST_NEIGHBOURS", tmp_path / "most")
+    found = check_host(describe(LocalConfig(), node_limit=nodes), ["here"])
+    assert {each.check for each in found} & {"neighbours", "open files"} == lacking
+
+
+def test_it_fails_a_stores_path_that_has_no_shared_mappings(describe, monkeypatch):
+    connect = sqlite3.connect
+
+    def without_shared_memory(path):
+        Path(f"{path}-shm").mkdir()
+        return connect(path)
+
+    home = describe(LocalConfig())
+    monkeypatch.setattr(sqlite3, "connect", without_shared_memory)
+    verdict, text = verdicts(check_host(home, ["here"]))["here", "disk of store-here-0"]
+    assert verdict == "fail" and text.startswith("no index can be kept")
 
 
 def test_it_shows_why_the_test_pilot_was_refused(describe, start_daemons, monkeypatch):

@@ -1,10 +1,12 @@
 """Checks of the settings, and of the daemons' disks and queue where those are on this host."""
 
 import asyncio
+import contextlib
 import math
 import os
 import resource
 import shutil
+import sqlite3
 import tempfile
 import time
 from collections.abc import Iterator, Sequence
@@ -31,6 +33,8 @@ _LEAST_LIMITS = [
     (resource.RLIMIT_NPROC, 512, "-u", "a busy store may be unable to start its threads"),
     (resource.RLIMIT_CPU, math.inf, "-t", "the daemons will be killed and started again from time to time"),
 ]
+_OPEN_FILES_PER_NODE, _OTHER_OPEN_FILES = 2, 256  # of an agent, which needs the most: a link and a lifeline
+_MOST_NEIGHBOURS = Path("/proc/sys/net/ipv4/neigh/default/gc_thresh3")
 
 
 def check_host(home: Home, sites: Sequence[str]) -> Iterator[Finding]:
@@ -39,10 +43,12 @@ def check_host(home: Home, sites: Sequence[str]) -> Iterator[Finding]:
     here = [service for service in services(home.deployment) if service.site in sites and is_here(home, service)]
     if on_login := [each for each in here if home.deployment.sites[each.site].daemons == "login"]:
         yield from _check_process_limits(on_login[0].site)
+    for name in dict.fromkeys(each.site for each in on_login):
+        yield from _check_room_for_nodes(name, home.deployment.sites[name].node_limit)
     for service in here:
         site = home.deployment.sites[service.site]
         if service.kind == "store":
-            yield _check_disk(service.site, service.name, home.resolve(site.stores[service.index].path))
+            yield _check_disk(service.site, service.name, home.resolve(site.stores[service.index].path), has_index=True)
         elif service.kind == "coordinator":
             path = home.deployment.coordinators[service.index].path
             yield _check_disk(service.site, service.name, home.resolve(path))
@@ -78,6 +84,28 @@ def _check_process_limits(site: str) -> Iterator[Finding]:
             yield Finding(site, "this host", "warn", f"under its `ulimit {option}`, {effect}", remedy)
 
 
+def _check_room_for_nodes(site: str, nodes: int) -> Iterator[Finding]:
+    """Each node talks to this host. A daemon raises its own limit on open files to the hard one."""
+    needed, most = _OPEN_FILES_PER_NODE * nodes + _OTHER_OPEN_FILES, resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    if most != resource.RLIM_INFINITY and most < needed:
+        text = f"its `ulimit -Hn` is {most:,}, and {nodes:,} nodes need {needed:,} open files"
+        yield Finding(site, "open files", "warn", text, "raise that limit before `towline up`, or lower `node_limit`")
+    with contextlib.suppress(FileNotFoundError):  # only the host's own network namespace shows it
+        if (most := int(_MOST_NEIGHBOURS.read_text())) <= nodes:
+            text = f"this host keeps the addresses of {most:,} machines of its subnet, and the site has {nodes:,} nodes"
+            remedy = "if they share its subnet, raise net.ipv4.neigh.default.gc_thresh3 here and on the nodes"
+            yield Finding(site, "neighbours", "warn", text, remedy)
+
+
+def _try_index_in(directory: Path) -> None:
+    """A store's index needs locks and a shared mapping, which some network file systems lack."""
+    with (
+        tempfile.TemporaryDirectory(dir=directory) as folder,
+        contextlib.closing(sqlite3.connect(Path(folder, "trial"))) as database,
+    ):
+        database.executescript("PRAGMA journal_mode = WAL; CREATE TABLE trial (value)")
+
+
 def _check_etcd(site: str) -> Finding:
     try:
         version = etcd_version()
@@ -89,7 +117,7 @@ def _check_etcd(site: str) -> Finding:
     return Finding(site, "etcd", "ok", text)
 
 
-def _check_disk(site: str, daemon: str, path: Path) -> Finding:
+def _check_disk(site: str, daemon: str, path: Path, *, has_index: bool = False) -> Finding:
     check, directory = f"disk of {daemon}", next(each for each in (path, *path.parents) if os.path.exists(each))
     data = os.urandom(_TEST_WRITE_BYTES)
     try:
@@ -99,6 +127,11 @@ def _check_disk(site: str, daemon: str, path: Path) -> Finding:
             file.flush()
             os.fsync(file.fileno())
             took_s = time.monotonic() - began_s
+        if has_index:
+            _try_index_in(directory)
+    except sqlite3.Error as error:
+        remedy = "choose a `path` on a file system with locks and shared mappings, such as Lustre with `-o flock`"
+        return Finding(site, check, "fail", f"no index can be kept in {directory}: {error}", remedy)
     except OSError as error:
         return Finding(site, check, "fail", f"cannot write in {directory}: {error.strerror}", "choose another `path`")
     free_bytes, kind = shutil.disk_usage(directory).free, file_system(directory)
