@@ -83,6 +83,7 @@ Each file records one decision: the problem, the options that were tried with th
 - [Knowing that old ranks are dead](confirming-death.md)
 - [Checksums on the control records](control-checksums.md)
 - [Letting an etcd member come back](etcd-safe-return.md)
+- [A member is its whole chain](whole-chains.md)
 - [What a key compares](keys.md)
 - [A lone coordinator with an empty or older disk](lone-coordinator-disk.md)
 - [Submitting thousands of members](many-members.md)

@@ -87,7 +87,7 @@ def test_fetching_again_restores_a_result_that_is_missing(towline, tmp_path):
 def test_one_fetch_of_a_chain_leaves_the_last_legs_file_though_the_first_is_slow(towline, tmp_path, monkeypatch):
     script = f"#!/bin/sh\n#SBATCH -n 1\necho leg $1 >{tmp_path}/project/kept; [ $1 = 2 ] || sbatch --parsable $0 2 >id"
     (towline.cwd / "job.sh").write_text(script)
-    towline("wait", first := towline("submit", "--writes", "../project", "job.sh", 1).stdout.strip())
+    towline("wait", "--no-chain", first := towline("submit", "--writes", "../project", "job.sh", 1).stdout.strip())
     towline("wait", last := towline("cat", first, "id").stdout.strip())
     write_job = download.write_job
 

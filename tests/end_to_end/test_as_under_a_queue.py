@@ -103,7 +103,7 @@ def test_logs_has_all_that_background_processes_write_to_the_output_file(me, sta
         exec > >(sleep 2; sort); echo b; echo a; exit {status}""",
     )
     [job] = me("submit", "job.slurm").stdout.split()
-    me("wait", job, status=status)
+    me("wait", "--no-chain", job, status=status)
     assert "a\nb\n" in (printed := me("logs", job).stdout)
     assert printed == me("cat", job, "out").stdout
     assert "towline-script" not in me("history", job).stdout
@@ -116,7 +116,7 @@ def test_late_output_survives_a_move_after_the_scripts_end(lab, tmp_path):
     wait_until(lambda: "end" in lab.towline("cat", "1", "out", check=False).stdout, 120, "the script's end")
     for command in ("hold", "release"):  # on a slow machine the job may have ended
         lab.towline(command, "1", check=False)
-    lab.towline("wait", "1", "--timeout", "200s")
+    lab.towline("wait", "--no-chain", "1", "--timeout", "200s")
     assert lab.towline("logs", "1").stdout == lab.towline("cat", "1", "out").stdout == "end\na\nb\n"
 
 
@@ -128,7 +128,7 @@ def test_singleton_runs_namesakes_in_turn_each_with_the_files_of_the_last(me):  
         for leg in 1 2 3; do sbatch --parsable -J in-turn -d singleton --wrap "echo $leg >> legs"; done""",
     )
     last = me("logs", *completed(me, "job.slurm")).stdout.split()[-1]
-    me("wait", last)
+    me("wait", "--no-chain", last)
     assert me("cat", last, "legs").stdout == "1\n2\n3\n"
 
 
@@ -138,7 +138,7 @@ def test_singleton_brings_the_files_of_a_namesake_that_has_ended_unless_they_wer
         [job] = completed(me, "--key", f"leg-{leg}", "job.slurm", leg)
     assert me("logs", job).stdout == "1\n2\n3\n"
     assert completed(me, "--key", "leg-3", "job.slurm", 3) == [job]
-    me("fetch", job, ".")
+    me("fetch", "--no-chain", job, ".")
     for _ in range(2):
         (me.cwd / "legs").unlink()
         assert me("run", "job.slurm", "anew").stdout == "anew\n"
@@ -175,7 +175,7 @@ def test_no_spelling_of_sbatch_reaches_the_centres_queue(me, tmp_path):  # noqa:
     write(me, "\n".join(["#!/bin/bash", "#SBATCH -n 1", *(f"{call} --parsable --wrap true" for call in calls)]))
     ids = me("logs", *completed(me, "job.slurm")).stdout.split()
     assert len(ids) == len(calls) and all(map(str.isdecimal, ids))
-    me("wait", *ids)
+    me("wait", "--no-chain", *ids)
 
 
 def test_the_next_job_has_its_callers_functions_and_settings_but_its_own_size(me):  # noqa: F811

@@ -21,8 +21,8 @@ def test_each_leg_starts_from_the_final_directory_with_its_callers_variables(me)
     )
     [job] = completed(me, "job.slurm", COLD="cold")
     for _ in range(2):
-        me("wait", job := me("logs", job).stdout.strip())
-    me("fetch", job, ".")
+        me("wait", "--no-chain", job := me("logs", job).stdout.strip())
+    me("fetch", "--no-chain", job, ".")
     assert (me.cwd / "legs").read_text() == "1 2 cold\nend\n2 1 warm after 1\nend\n3 1 warm after 2\nend\n"
     assert (me.cwd / f"slurm-{job}.out").exists()
 
@@ -47,7 +47,7 @@ def test_a_script_submits_members_and_their_analysis(me):  # noqa: F811
         echo 'cd $PBS_O_WORKDIR; echo $WHAT$OTHER $(cat ../out.*)' | qsub -W depend=afterok$ids -v WHAT=sum""",
     )
     [job] = completed(me, "job.slurm")
-    me("wait", analysis := me("logs", job).stdout.strip())
+    me("wait", "--no-chain", analysis := me("logs", job).stdout.strip())
     assert me("logs", analysis).stdout == "sum 1 2 a b\n"
 
 
@@ -67,12 +67,12 @@ def test_after_a_failure_only_a_job_that_asked_for_success_fails(me):  # noqa: F
         echo words > last; exit 1""",
     )
     [job] = me("submit", "job.slurm").stdout.split()
-    me("wait", job, status=1)
+    me("wait", "--no-chain", job, status=1)
     plain, careful, mistaken = me("logs", job).stdout.split()
-    me("wait", plain)
+    me("wait", "--no-chain", plain)
     assert me("logs", plain).stdout == "words\n"
-    assert "which failed" in me("wait", careful, status=1).stderr
-    assert "job 987654" in me("wait", mistaken, status=1).stderr
+    assert "which failed" in me("wait", "--no-chain", careful, status=1).stderr
+    assert "job 987654" in me("wait", "--no-chain", mistaken, status=1).stderr
 
 
 @pytest.mark.parametrize(
@@ -127,12 +127,12 @@ def test_a_call_submits_once_however_often_it_is_repeated(lab, tmp_path):
         reach("1", "slurm-1.out", "at two")
         lose_pilot("1")
         (gates / "two").touch()
-        lab.towline("wait", "1", "2", "--timeout", "200s")
+        lab.towline("wait", "--no-chain", "1", "2", "--timeout", "200s")
         reach("3", "slurm-1000001002.out", "at three")
         lab.towline("checkpoint", "3")
         lose_pilot("3")
         (gates / "three").touch()
-        lab.towline("wait", "3", "--timeout", "200s")
+        lab.towline("wait", "--no-chain", "3", "--timeout", "200s")
     assert [job["alias"] for job in json.loads(lab.towline("status", "--json").stdout)] == [
         "",
         "1000001001",
@@ -152,6 +152,6 @@ def test_each_leg_is_submitted_once_through_crashes_of_the_coordinator(lab, tmp_
     for leg in "234":
         wait_until(lambda leg=leg: lab.towline("status", leg, check=False).returncode == 0, 200, f"leg {leg}")
         lab.fault("coordinator_crash", duration_s=1)
-    lab.towline("wait", "4", "--timeout", "200s")
+    lab.towline("wait", "--no-chain", "4", "--timeout", "200s")
     assert lab.towline("cat", "4", "legs").stdout == "1\n2\n3\n4\n"
     assert len(json.loads(lab.towline("status", "--json").stdout)) == 4

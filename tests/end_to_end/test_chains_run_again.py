@@ -40,8 +40,8 @@ def test_the_legs_of_branches_are_not_their_parents(me, sh, tmp_path):
     [alias] = began(me, parent := sh("sbatch --parsable one"))
     me("checkpoint", parent)
     (tmp_path / "gate").write_text("perturbed\n")
-    me("wait", branch := me("branch", parent, "--file", f"{tmp_path}/gate:gate").stdout.strip())
-    me("wait", int(branch) + 1)
+    me("wait", "--no-chain", branch := me("branch", parent, "--file", f"{tmp_path}/gate:gate").stdout.strip())
+    me("wait", "--no-chain", int(branch) + 1)
     open_gate(me, tmp_path, parent)
     wait_until(lambda: not sh("squeue -h"), 300)
     assert sh("cat series") == me("cat", alias, "series").stdout.strip() == "control"
@@ -57,10 +57,10 @@ def test_the_rerun_of_an_analysis_gets_nothing_of_the_models_first_try(me, tmp_p
     (flags := tmp_path / "flags").mkdir()
     scripts(me, model=fails_until(flags / "mended"), analysis="cat table; echo CRASH*")
     scripts(me, driver="sbatch -d afterok:$(sbatch --parsable model) analysis")
-    me("wait", driver := int(me("submit", "--env", f"TOWLINE_WRITABLE={flags}", "driver").stdout))
-    me("wait", driver + 2, status=1)
+    me("wait", "--no-chain", driver := int(me("submit", "--env", f"TOWLINE_WRITABLE={flags}", "driver").stdout))
+    me("wait", "--no-chain", driver + 2, status=1)
     (flags / "mended").touch()
-    me("wait", *(again := me("rerun", driver + 1, driver + 2).stdout.split()))
+    me("wait", "--no-chain", *(again := me("rerun", driver + 1, driver + 2).stdout.split()))
     assert printed(me, again[1]) == ["good", "CRASH*"]
 
 
@@ -68,13 +68,13 @@ def test_a_later_leg_gets_the_rerun_of_a_side_job_that_its_chain_has_had(me, tmp
     (flags := tmp_path / "flags").mkdir()
     scripts(me, side=fails_until(flags / "mended"), one="sbatch -d afterany:$(sbatch --parsable side) two")
     scripts(me, two=f"echo two | tee -a table; {WAIT}; sbatch --parsable three", three="cat table")
-    me("wait", one := int(me("submit", "--env", f"TOWLINE_WRITABLE={flags}", "one").stdout))
+    me("wait", "--no-chain", one := int(me("submit", "--env", f"TOWLINE_WRITABLE={flags}", "one").stdout))
     began(me, one + 2)
     (flags / "mended").touch()
-    me("wait", me("rerun", one + 1).stdout.strip())
+    me("wait", "--no-chain", me("rerun", one + 1).stdout.strip())
     open_gate(me, tmp_path, one + 2)
-    me("wait", one + 2)
-    me("wait", three := printed(me, one + 2)[-1])
+    me("wait", "--no-chain", one + 2)
+    me("wait", "--no-chain", three := printed(me, one + 2)[-1])
     assert printed(me, three) == ["two", "good"]
 
 
@@ -87,7 +87,7 @@ def test_a_follower_of_branches_gets_their_parents_lines_once(me, tmp_path):
     ids = me("branch", parent, "--array", "1-3", "--template", f"{tmp_path}/gate:gate.{{member}}").stdout.split()
     me("cancel", parent)
     scripts(me, analysis=f"#SBATCH -d afterok:{':'.join(ids)}\nsort table")
-    me("wait", analysis := me("submit", "analysis").stdout.strip())
+    me("wait", "--no-chain", analysis := me("submit", "analysis").stdout.strip())
     assert printed(me, analysis) == ["member1", "member2", "member3", *["row"] * 4]
     assert f"job {ids[0]} completed" not in me("history", ids[1]).stdout  # the limit was the parent's alone
 
@@ -97,8 +97,8 @@ def test_a_fetch_of_the_next_leg_tells_put_files_from_the_chains_work(me, tmp_pa
     for name in ("read", "edited"):
         (me.cwd / name).write_text("mine"), (tmp_path / name).write_text("put\n")
     began(me, one := me("submit", "one").stdout.strip())
-    me("put", one, tmp_path / "read", tmp_path / "edited"), open_gate(me, tmp_path, one), me("wait", one)
-    me("wait", two := printed(me, one)[-1]), me("fetch", two, ".")
+    me("put", one, tmp_path / "read", tmp_path / "edited"), open_gate(me, tmp_path, one), me("wait", "--no-chain", one)
+    me("wait", "--no-chain", two := printed(me, one)[-1]), me("fetch", "--no-chain", two, ".")
     assert printed(me, two) == ["put", "edited"]
     assert [(me.cwd / name).read_text() for name in ("read", "edited", "edited.yours")] == ["mine", "edited\n", "mine"]
 
@@ -108,30 +108,41 @@ def test_a_follower_of_a_branch_and_then_its_parent_gets_each_line_once(me, tmp_
     began(me, parent := me("submit", "model").stdout.strip())
     me("checkpoint", parent)
     (tmp_path / "gate").write_text("perturbed\n")
-    me("wait", branch := me("branch", parent, "--file", f"{tmp_path}/gate:gate").stdout.strip())
-    open_gate(me, tmp_path, parent), me("wait", parent)
+    me("wait", "--no-chain", branch := me("branch", parent, "--file", f"{tmp_path}/gate:gate").stdout.strip())
+    open_gate(me, tmp_path, parent), me("wait", "--no-chain", parent)
     scripts(me, analysis=f"#SBATCH -d afterok:{parent}:{branch}\nsort table")
-    me("wait", analysis := me("submit", "analysis").stdout.strip())
+    me("wait", "--no-chain", analysis := me("submit", "analysis").stdout.strip())
     assert printed(me, analysis) == ["control", "perturbed", "spinup"]
     me("remove", analysis)
-    me("fetch", parent, ".")  # the branch must not replace its lines then either
-    assert "which of those lines yours has" in me("wait", me("submit", "analysis").stdout.strip(), status=1).stderr
+    me("fetch", "--no-chain", parent, ".")  # the branch must not replace its lines then either
+    assert (
+        "which of those lines yours has"
+        in me("wait", "--no-chain", me("submit", "analysis").stdout.strip(), status=1).stderr
+    )
 
 
 def test_a_removed_side_job_still_reaches_a_leg_that_a_helper_submits(me, tmp_path):
     scripts(me, side="echo side >>table", one="sbatch side; sbatch two", two=f"echo began; {WAIT}; sh next")
     scripts(me, three="cat table", next="sbatch --parsable three")
-    me("wait", one := int(me("submit", "one").stdout)), me("wait", one + 1), began(me, one + 2)
+    (
+        me("wait", "--no-chain", one := int(me("submit", "one").stdout)),
+        me("wait", "--no-chain", one + 1),
+        began(me, one + 2),
+    )
     me("remove", one + 1)
-    open_gate(me, tmp_path, one + 2), me("wait", one + 2)
-    me("wait", three := printed(me, one + 2)[-1])
+    open_gate(me, tmp_path, one + 2), me("wait", "--no-chain", one + 2)
+    me("wait", "--no-chain", three := printed(me, one + 2)[-1])
     assert printed(me, three) == ["side"]
 
 
 def test_a_worker_may_be_removed_unless_a_waiting_job_is_to_get_its_changes(me):
     submit = "sbatch all true; b=$(sbatch --parsable all false); sbatch -d afterok:$b all true"
     scripts(me, all=f"if [ $# = 0 ]; then {submit}; else echo began; $1 || {WAIT}; fi")
-    me("wait", driver := int(me("submit", "all").stdout)), me("wait", driver + 1), began(me, driver + 2)
+    (
+        me("wait", "--no-chain", driver := int(me("submit", "all").stdout)),
+        me("wait", "--no-chain", driver + 1),
+        began(me, driver + 2),
+    )
     with Client(me.home) as client, pytest.raises(Refusal, match="cannot be removed yet"):
         client.remove([str(driver + 1)])
     me("cancel", driver + 3), me("remove", driver + 1), me("cancel", driver + 2)
@@ -143,10 +154,15 @@ def test_the_side_job_of_a_rerun_replaces_that_of_the_first_try(me, tmp_path, op
     wait = f"until [ -e {flags}/go ]; do sleep 0.2; done; [ -e {flags}/mended ]"
     scripts(me, post="echo mean >>table", one=f"echo a >>table; sbatch post; {wait} && echo b >>table")
     began(me, one := int(me("submit", "--env", f"TOWLINE_WRITABLE={flags}", "one").stdout))
-    (flags / "go").touch(), me("wait", one, status=1), me("wait", one + 1), (flags / "mended").touch()
-    me("rerun", *options, one), me("wait", one + 2), me("wait", one + 3)
+    (
+        (flags / "go").touch(),
+        me("wait", "--no-chain", one, status=1),
+        me("wait", "--no-chain", one + 1),
+        (flags / "mended").touch(),
+    )
+    me("rerun", *options, one), me("wait", "--no-chain", one + 2), me("wait", "--no-chain", one + 3)
     for job in (one + 1, one + 3):
-        me("fetch", job, ".")
+        me("fetch", "--no-chain", job, ".")
     assert [path.read_text().split() for path in me.cwd.glob("table*")] == [["head", "a", "b", "mean"]]
 
 
@@ -163,18 +179,24 @@ def test_a_delivering_chain_is_run_again_in_order(me, tmp_path, by_hand):
     for job in range(one, one + 6):
         if job == one + 3:
             (flags / "try").write_text("second"), me("rerun", f"{one}-{one + 2}")
-        me("wait", job, "--timeout", "100s")
+        me("wait", "--no-chain", job, "--timeout", "100s")
     assert [path.read_text() for path in sorted(out.glob("*.nc"))] == [f"{leg} second\n" for leg in (1, 2, 3, 3)]
 
 
 def test_the_follower_of_a_last_leg_is_run_again_with_its_chain(me, tmp_path):
     (flags := tmp_path / "flags").mkdir()
     scripts(me, leg=f"if [ $1 = 3 ]; then {fails_until(flags / 'mended')}; else sbatch leg $(($1 + 1)); fi")
-    me("wait", one := int(me("submit", "--env", f"TOWLINE_WRITABLE={flags}", "leg", 1).stdout)), me("wait", one + 1)
-    me("submit", "-n", 1, "--input-from", f"{one + 2}:table", "--", "cat", "table"), me("wait", one + 3, status=1)
+    (
+        me("wait", "--no-chain", one := int(me("submit", "--env", f"TOWLINE_WRITABLE={flags}", "leg", 1).stdout)),
+        me("wait", "--no-chain", one + 1),
+    )
+    (
+        me("submit", "-n", 1, "--input-from", f"{one + 2}:table", "--", "cat", "table"),
+        me("wait", "--no-chain", one + 3, status=1),
+    )
     (flags / "mended").touch()
     _, follower = me("rerun", f"{one}-{one + 3}").stdout.split()
-    me("wait", follower)
+    me("wait", "--no-chain", follower)
     assert printed(me, follower) == ["good"]
 
 
@@ -182,11 +204,14 @@ def test_an_arrays_id_means_the_second_rerun_of_a_member(me, tmp_path):
     (flags := tmp_path / "flags").mkdir()
     scripts(me, twice=f"#SBATCH -a 1-2\n[ $SLURM_ARRAY_TASK_ID = 1 ] || [ -e {flags}/mended ]")
     first, second = me("submit", "--env", f"TOWLINE_WRITABLE={flags}", "twice").stdout.split()
-    me("wait", first, second, status=1), me("wait", failed := me("rerun", second).stdout.strip(), status=1)
+    (
+        me("wait", "--no-chain", first, second, status=1),
+        me("wait", "--no-chain", failed := me("rerun", second).stdout.strip(), status=1),
+    )
     (flags / "mended").touch(), me("rerun", second)
     scripts(me, analysis=f"#SBATCH -d afterok:{first}\ntrue")
-    me("wait", me("submit", "analysis").stdout.strip())
-    me("remove", failed), me("wait", "twice:1-2")
+    me("wait", "--no-chain", me("submit", "analysis").stdout.strip())
+    me("remove", failed), me("wait", "--no-chain", "twice:1-2")
 
 
 def test_singleton_keeps_the_chains_of_members_with_templates_apart(me):
@@ -194,9 +219,9 @@ def test_singleton_keeps_the_chains_of_members_with_templates_apart(me):
     scripts(me, leg="cat namelist >>all; cat all; [ $(wc -l <all) -ge 3 ] || sbatch --parsable -d singleton leg")
     for member, job in enumerate(me("submit", "--array", "1-2", "--template", "namelist", "leg").stdout.split(), 1):
         for _ in range(2):
-            me("wait", job)
+            me("wait", "--no-chain", job)
             job = printed(me, job)[-1]
-        me("wait", job)
+        me("wait", "--no-chain", job)
         assert printed(me, job) == [f"member{member}"] * 3
 
 
@@ -207,7 +232,7 @@ def test_singleton_lets_the_jobs_of_members_with_templates_take_turns(me, tmp_pa
     scripts(me, model="sbatch --parsable -d singleton tally")
     options = "--array", "1-2", "--template", "namelist", "--env", f"TOWLINE_WRITABLE={shared}"
     for job in me("submit", *options, "model").stdout.split():
-        me("wait", job), me("wait", printed(me, job)[-1], status=1)
+        me("wait", "--no-chain", job), me("wait", "--no-chain", printed(me, job)[-1], status=1)
     assert (shared / "log").read_text().split() == ["in", "out"] * 2
 
 
@@ -217,36 +242,39 @@ def test_side_jobs_rows_all_come_back_to_a_table_that_was_put(me, tmp_path):
     (me.cwd / "table").write_text("haed\n")
     began(me, one := me("submit", "one").stdout.strip())
     (me.cwd / "table").write_text("head\n")
-    me("put", one, "table"), open_gate(me, tmp_path, one), me("wait", one)
-    me("fetch", one, ".")
+    me("put", one, "table"), open_gate(me, tmp_path, one), me("wait", "--no-chain", one)
+    me("fetch", "--no-chain", one, ".")
     for job in printed(me, one)[-2:]:
-        began(me, job), open_gate(me, tmp_path, job), me("wait", job), me("fetch", job, ".")
+        began(me, job), open_gate(me, tmp_path, job), me("wait", "--no-chain", job), me("fetch", "--no-chain", job, ".")
     assert [path.read_text() for path in me.cwd.glob("table*")] == ["head\n1\n2\n"]
 
 
 def test_a_legs_files_are_older_than_a_deadline_that_the_leg_before_has_set(me):
     scripts(me, one="touch -d '+10 min' deadline; sbatch --parsable two", two="touch now; ls -t now deadline")
-    me("wait", one := me("submit", "one").stdout.strip()), me("wait", two := printed(me, one)[-1])
+    (
+        me("wait", "--no-chain", one := me("submit", "one").stdout.strip()),
+        me("wait", "--no-chain", two := printed(me, one)[-1]),
+    )
     assert printed(me, two) == ["deadline", "now"]
 
 
 def test_the_last_leg_of_a_rerun_does_not_add_the_first_legs_lines_again(me, tmp_path):
     (table := me.cwd / "table").write_text("head\n")
     scripts(me, one="echo one >>table; sbatch two", two=f"echo began; {WAIT}; rm gate; echo two >>table")
-    me("wait", one := int(me("submit", "one").stdout)), me("fetch", one, ".")
-    me("rerun", one), me("wait", one + 2)
+    me("wait", "--no-chain", one := int(me("submit", "one").stdout)), me("fetch", "--no-chain", one, ".")
+    me("rerun", one), me("wait", "--no-chain", one + 2)
     for two in (one + 1, one + 3):
-        began(me, two), open_gate(me, tmp_path, two), me("wait", two)
-    me("fetch", one + 1, ".", "--exclude", "table")
-    assert "another try" in me("fetch", one + 3, ".", status=1).stderr
-    me("fetch", one + 3, ".", "--replace")
+        began(me, two), open_gate(me, tmp_path, two), me("wait", "--no-chain", two)
+    me("fetch", "--no-chain", one + 1, ".", "--exclude", "table")
+    assert "another try" in me("fetch", "--no-chain", one + 3, ".", status=1).stderr
+    me("fetch", "--no-chain", one + 3, ".", "--replace")
     assert table.read_text().split() == ["head", "one", "two"]
 
 
 def test_the_callers_start_time_is_no_variable_of_the_job_that_it_submits(me):
     scripts(me, one='until [ "$(date +%s)" -gt $SLURM_JOB_START_TIME ]; do sleep 0.2; done; qsub -V two')
     (me.cwd / "two").write_text("#!/bin/sh\n#PBS -l select=1\nenv | grep -c _JOB_START_TIME; true\n")
-    me("wait", one := int(me("submit", "one").stdout))
+    me("wait", "--no-chain", one := int(me("submit", "one").stdout))
     assert printed(me, one + 1) == ["0"]
 
 
@@ -262,7 +290,11 @@ def test_a_follower_of_branches_of_branches_gets_each_ancestors_lines_once(me, t
     def analysis(status=0):
         scripts(me, analysis=f"#SBATCH -d afterok:{':'.join(ends)}\nsort table")
         job = me("submit", "analysis").stdout.strip()
-        return me("wait", job, status=status).stderr if status else me("wait", job) and printed(me, job)
+        return (
+            me("wait", "--no-chain", job, status=status).stderr
+            if status
+            else me("wait", "--no-chain", job) and printed(me, job)
+        )
 
     began(me, root := me("submit", "model").stdout.strip())
     middle = {name: branch(root, name, "spinup") for name in ("east", "west")}
@@ -286,8 +318,8 @@ def test_a_follower_of_cousins_needs_no_branch_in_between_for_the_files_that_are
     middle = {name: branch(root, name, "spinup") for name in ("east", "west")}
     me("cancel", root)
     ends = [branch(job, name + "1", name) for name, job in middle.items()]
-    me("cancel", *middle.values()), me("wait", *ends), me("remove", *middle.values())
+    me("cancel", *middle.values()), me("wait", "--no-chain", *ends), me("remove", *middle.values())
     for followed in (ends, [root, ends[0]]):
         scripts(me, analysis=f"#SBATCH -d afterany:{':'.join(followed)}\ncat table east")
-        me("wait", job := me("submit", "analysis").stdout.strip())
+        me("wait", "--no-chain", job := me("submit", "analysis").stdout.strip())
         assert printed(me, job) == ["spinup", "row"]

@@ -21,13 +21,13 @@ def test_a_legs_files_are_newer_than_those_of_a_leg_whose_clock_was_ahead(start_
     text = "echo >restart.2; ls -t restart.*"
     follower = submit("west", f"#SBATCH --dependency afterok:{one}\n{text}")
     for job in (follower, submit("west", text, "--input-from", f"{one}:restart.*")):
-        lab.towline("wait", job)
+        lab.towline("wait", "--no-chain", job)
         assert lab.towline("logs", job).stdout.split() == ["restart.never", "restart.soon", "restart.2", "restart.1"]
 
     (inputs / "next").write_text(f"#!/bin/sh\n#SBATCH -n 1\n{text}\n")
     leg = submit("east", f"{once_ahead}; echo >restart.1; echo ready; until [ -e go ]; do sleep 0.2; done; sbatch next")
     wait_until(lambda: lab.towline("logs", leg).stdout or not lab.towline("checkpoint", leg, check=False))
     lab.fault("clock_step", site="east", offset_s=-3600)
-    (inputs / "go").touch(), lab.towline("put", leg, "go", cwd=inputs), lab.towline("wait", leg)
-    lab.towline("wait", int(leg) + 1)
+    (inputs / "go").touch(), lab.towline("put", leg, "go", cwd=inputs), lab.towline("wait", "--no-chain", leg)
+    lab.towline("wait", "--no-chain", int(leg) + 1)
     assert lab.towline("logs", int(leg) + 1).stdout.split() == ["restart.2", "restart.1"]

@@ -20,7 +20,7 @@ def write(me, text, name="job.slurm"):
 
 def completed(me, *words, **env):
     ids = me("submit", *words, **env).stdout.split()
-    me("wait", *ids)
+    me("wait", "--no-chain", *ids)
     return ids
 
 

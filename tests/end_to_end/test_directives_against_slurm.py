@@ -60,7 +60,7 @@ def test_a_script_sees_the_same(me, tmp_path):  # noqa: F811
     answers = answer_of_slurm("directives", question, lambda: list(under_slurm(tmp_path, scripts)))
     for index, (directives, (wanted, wanted_files)) in enumerate(zip(cases, answers, strict=True)):
         (me.cwd / "job.slurm").write_text(scripts[index])
-        me("fetch", *completed(me, "job.slurm"), ours := tmp_path / f"ours{index}")
+        me("fetch", "--no-chain", *completed(me, "job.slurm"), ours := tmp_path / f"ours{index}")
         variables, files = seen_in(next(ours.rglob("variables")).parent)
         assert {name: variables.get(name) for name in wanted} == wanted, directives
         assert files == wanted_files, directives

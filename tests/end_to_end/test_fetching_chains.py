@@ -66,7 +66,7 @@ def test_a_fetch_of_the_last_leg_brings_the_earlier_legs_changes_beside_the_user
     write(me, HEAD + leg)
     ids = chain_from(me, "job.slurm", 1)
     shell(me.cwd, "rm job.slurm; echo mine | tee -a table notes")
-    me("fetch", ids[-1], ".", "--exclude", "job.slurm")
+    me("fetch", "--no-chain", ids[-1], ".", "--exclude", "job.slurm")
     assert files_in(me.cwd) == {"table": "0 mine 1 2 3", "restart": "1", "notes": "0 mine"}
 
 
@@ -76,7 +76,7 @@ def test_lines_come_once_whether_a_job_or_its_follower_from_above_is_fetched_fir
     [first] = completed(me, "--input", "below", "-n", 1, "--", "sh", "-c", "echo 1 >>table")
     write(me, f"{HEAD}#SBATCH -d afterok:{first}\necho 2 >>below/table")
     for job, place in [(first, "below"), (*completed(me, "job.slurm"), ".")][::order]:
-        me("fetch", job, place)
+        me("fetch", "--no-chain", job, place)
     assert files_in(me.cwd / "below") == {"table": "0 1 2"}
 
 
@@ -85,7 +85,7 @@ def test_singleton_brings_what_a_fetch_has_not(me, tmp_path, choice):  # noqa: F
     shell(me.cwd, "touch cold-start")
     leg = "[ -e cold-start ] && echo 0 >day; rm -f cold-start; echo $(($(cat day) + 30)) >day; cat day >>log"
     write(me, f"{HEAD}#SBATCH -J {tmp_path.name} -d singleton\n{leg}")
-    me("fetch", *completed(me, "job.slurm"), ".", *choice)
+    me("fetch", "--no-chain", *completed(me, "job.slurm"), ".", *choice)
     me("run", "job.slurm")
     (me.cwd / "job.slurm").unlink()
     assert files_in(me.cwd) == {"day": "60", "log": "30 60"}
@@ -95,7 +95,7 @@ def test_singleton_brings_the_files_of_every_namesake(me):  # noqa: F811
     write(me, f"{HEAD}#SBATCH -J parts\ntouch part-$1")
     write(me, "#!/bin/sh\n#SBATCH -J parts -d singleton\necho part-*", "collect.sh")
     parts = [job for part in "123" for job in completed(me, "job.slurm", part)]
-    me("fetch", parts[1], ".")
+    me("fetch", "--no-chain", parts[1], ".")
     assert me("logs", *completed(me, "collect.sh")).stdout == "part-1 part-2 part-3\n"
 
 

@@ -28,14 +28,14 @@ def test_a_leg_gets_the_side_jobs_of_earlier_legs_that_have_ended_even_after_tho
     write(me, f"{HEAD}\necho up >&2; {gate(gates / 'leg')}; sbatch --parsable --wrap 'cat table state'", "third")
     [first] = completed(me, "job.slurm")
     side, second = me("logs", first).stdout.split()
-    me("wait", second)
+    me("wait", "--no-chain", second)
     third = me("logs", second).stdout.strip()
     wait_until(lambda: json.loads(me("status", third, "--json").stdout)["state"] == "running", 300)
     me("remove", first, second)
     for name, job in (("side", side), ("leg", third)):
         (gates / name).touch()
-        me("wait", job)
-    me("wait", last := me("logs", third).stdout.split()[-1])
+        me("wait", "--no-chain", job)
+    me("wait", "--no-chain", last := me("logs", third).stdout.split()[-1])
     assert me("logs", last).stdout == "side\nleg\n"
 
 
@@ -44,10 +44,10 @@ def test_a_members_next_leg_gets_nothing_of_the_other_members(me, gates):  # noq
     write(me, f"{HEAD} -a 1-2\ni=$SLURM_ARRAY_TASK_ID; echo $i >made$i; [ $i = 1 ] || {{ {call}; }}", "apart")
     write(me, f"{HEAD}\nsbatch apart")
     completed(me, "job.slurm")
-    me("wait", "apart:1")
+    me("wait", "--no-chain", "apart:1")
     (gates / "go").touch()
-    me("wait", "apart:2")
-    me("wait", last := me("logs", "apart:2").stdout.strip())
+    me("wait", "--no-chain", "apart:2")
+    me("wait", "--no-chain", last := me("logs", "apart:2").stdout.strip())
     assert me("logs", last).stdout == "2\n"
 
 
@@ -80,13 +80,16 @@ def test_writes_through_links_and_in_written_folders_arrive_at_their_own_paths(m
     assert me("logs", *completed(me, "--writes", scratch, "job.slurm")).stdout == "30\n31\n../restart\n"
     (me.cwd / "where").write_text(str(scratch))
     write(me, f'{HEAD} -d afterok:{first}\ncat "$(cat where)"/day')
-    assert f"with --writes {scratch}" in me("wait", *me("submit", "job.slurm").stdout.split(), status=1).stderr
+    assert (
+        f"with --writes {scratch}"
+        in me("wait", "--no-chain", *me("submit", "job.slurm").stdout.split(), status=1).stderr
+    )
 
 
 def test_a_flag_that_the_first_leg_removed_stays_removed_for_a_job_that_takes_the_last_legs_files(me):  # noqa: F811
     (me.cwd / "cold").touch()
     write(me, f"{HEAD}\nrm cold; sbatch --parsable --wrap 'touch warm'")
-    me("wait", last := me("logs", *completed(me, "job.slurm")).stdout.strip())
+    me("wait", "--no-chain", last := me("logs", *completed(me, "job.slurm")).stdout.strip())
     [job] = completed(me, "--input-from", f"{last}:*", "-n", 1, "--", "sh", "-c", "echo col[d] war[m]")
     assert me("logs", job).stdout == "col[d] warm\n"
 
@@ -108,7 +111,7 @@ def test_so_do_those_that_a_job_submits_even_past_one_that_is_cancelled(me, gate
     completed(me, "job.slurm")
     me("cancel", "turns:2")
     (gates / "go").touch()
-    me("wait", "turns:3")
+    me("wait", "--no-chain", "turns:3")
     assert me("logs", "turns:3").stdout == "60\n"
 
 
@@ -118,15 +121,18 @@ def test_singleton_in_a_job_follows_a_namesake_that_ended_while_the_caller_ran(m
     [caller] = me("submit", "job.slurm").stdout.split()
     completed(me, "single")
     (gates / "go").touch()
-    me("wait", caller)
-    me("wait", second := me("logs", caller).stdout.strip())
+    me("wait", "--no-chain", caller)
+    me("wait", "--no-chain", second := me("logs", caller).stdout.strip())
     assert me("logs", second).stdout == "60\n"
 
 
 def test_a_call_whose_members_would_depend_on_too_many_jobs_is_refused_with_a_remedy(me):  # noqa: F811
     first = "first=$(sbatch --parsable -a 1-1500 --wrap true)"
     write(me, f"{HEAD}\n{first}; sbatch -d aftercorr:$first -a 1-1500 --wrap true")
-    assert "Let one small job depend" in me("wait", *me("submit", "job.slurm").stdout.split(), status=1).stderr
+    assert (
+        "Let one small job depend"
+        in me("wait", "--no-chain", *me("submit", "job.slurm").stdout.split(), status=1).stderr
+    )
 
 
 def test_singleton_jobs_of_members_do_not_share_a_folder_of_writes_in_silence(me, tmp_path):  # noqa: F811
@@ -135,5 +141,5 @@ def test_singleton_jobs_of_members_do_not_share_a_folder_of_writes_in_silence(me
     write(me, f"{HEAD} -J tally-{tmp_path.name}\necho 1 >>{scratch}/count", "tally")
     write(me, f"{HEAD}\nsbatch --parsable -d singleton tally")
     members = completed(me, "--array", "1-2", "--template", "namelist", "--writes", scratch, "job.slurm")
-    said = me("wait", *(me("logs", member).stdout.strip() for member in members), status=1).stderr
+    said = me("wait", "--no-chain", *(me("logs", member).stdout.strip() for member in members), status=1).stderr
     assert said.count(f"would not see what that writes in {scratch}") == 1

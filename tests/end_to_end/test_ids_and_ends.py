@@ -52,7 +52,7 @@ def test_a_members_own_id_means_that_member_alone(me, own):  # noqa: F811
             f"{member}/job.slurm",
         )
     for member, job in enumerate(completed(me, "--array", "1-2", "--input", "{member}", "job.slurm"), 1):
-        me("wait", alias_of(job, 0))
+        me("wait", "--no-chain", alias_of(job, 0))
         assert me("logs", alias_of(job, 0)).stdout == f"{member} {member} state-{member}\n"
         shown, known_as = me("logs", job).stdout.split()
         assert (shown, status(me, known_as)["id"]) == (str(member), job)
@@ -67,7 +67,7 @@ def test_the_first_member_can_submit_the_analysis_of_all(me):  # noqa: F811
         [ $SLURM_ARRAY_TASK_ID = 2 ] || sbatch -d afterok:$SLURM_ARRAY_JOB_ID --wrap 'cat out.*'""",
     )
     first, _ = completed(me, "job.slurm")
-    me("wait", alias_of(first, 0))
+    me("wait", "--no-chain", alias_of(first, 0))
     assert me("logs", alias_of(first, 0)).stdout == "1\n2\n"
     write(me, f"#!/bin/sh\n#SBATCH -d afterok:{first}_2\ncat out.*; sbatch -Q --dependency= --wrap 'echo free'")
     assert me("run", "job.slurm").stdout == "2\nfree\n"
@@ -92,7 +92,7 @@ def test_a_script_cancels_members_that_a_checkpoint_has_made(me, gate):  # noqa:
     members = [f"{alias_of(job, 0)}:{member}" for member in (1, 2, 3)]
     assert status(me, members[2])["state"] == "queued"
     gate.open()
-    me("wait", job, members[0])
+    me("wait", "--no-chain", job, members[0])
     assert [status(me, each)["state"] for each in members] == ["completed", "cancelled", "cancelled"]
 
 
@@ -103,16 +103,16 @@ def test_a_refusal_ends_the_chain(me, gate, refused, is_saved):  # noqa: F811
     if is_saved:
         me("checkpoint", job)
     gate.open()
-    me("wait", job, status=1)
-    assert "its chain has ended" in me("wait", alias_of(job, 0), status=1).stderr
+    me("wait", "--no-chain", job, status=1)
+    assert "its chain has ended" in me("wait", "--no-chain", alias_of(job, 0), status=1).stderr
 
 
 def test_the_calls_of_a_job_that_is_cut_short_count_with_its_files(me, gate):  # noqa: F811
     """`--max-time` ends a job by the same route as `cancel`, which needs no clock. Only a cancel ends the chain too."""
     write(me, f"#!/bin/sh\n#TOWLINE --checkpoint files\nsbatch --parsable --wrap true\n{gate.line}")
     me("cancel", job := gate.submit_and_reach())
-    me("wait", job, status=1)
-    assert "which was cancelled" in me("wait", me("logs", job).stdout.strip(), status=1).stderr
+    me("wait", "--no-chain", job, status=1)
+    assert "which was cancelled" in me("wait", "--no-chain", me("logs", job).stdout.strip(), status=1).stderr
 
 
 def test_a_rerun_follows_the_jobs_of_its_own_calls(me, gate):  # noqa: F811
@@ -120,10 +120,10 @@ def test_a_rerun_follows_the_jobs_of_its_own_calls(me, gate):  # noqa: F811
     write(me, f"#!/bin/sh\n#SBATCH -n 1\n{calls}\n{gate.line}")
     me("checkpoint", job := gate.submit_and_reach())
     me("cancel", job)
-    me("wait", job, status=1)
+    me("wait", "--no-chain", job, status=1)
     gate.open()
-    me("wait", me("rerun", "--from-checkpoint", job).stdout.strip())
-    me("wait", alias_of(job, 1))
+    me("wait", "--no-chain", me("rerun", "--from-checkpoint", job).stdout.strip())
+    me("wait", "--no-chain", alias_of(job, 1))
     assert me("logs", alias_of(job, 1)).stdout == "done\n"
 
 
@@ -142,7 +142,10 @@ def test_no_spare_leg_runs_after_a_success(me):  # noqa: F811
 def test_a_spare_leg_that_a_poll_has_seen_starts_no_other(me, sh):  # noqa: F811
     spare = sh("sbatch --parsable -d afternotok:$(sbatch --parsable --wrap true) --wrap true")
     wait_until(lambda: not sh("squeue -h"), 300)
-    assert "was not needed" in me("wait", sh(f"sbatch --parsable -d afternotok:{spare} --wrap true"), status=1).stderr
+    assert (
+        "was not needed"
+        in me("wait", "--no-chain", sh(f"sbatch --parsable -d afternotok:{spare} --wrap true"), status=1).stderr
+    )
 
 
 @pytest.mark.parametrize(("failing", "printed"), [(2, "rescued\n"), (0, "")])
@@ -157,7 +160,7 @@ def test_one_failed_member_starts_the_rescue_of_an_array(me, failing, printed): 
 def test_a_job_that_another_has_submitted_can_be_removed(me):  # noqa: F811
     write(me, "#!/bin/sh\n#TOWLINE -n 1\nsbatch --wrap true")
     [job] = completed(me, "job.slurm")
-    me("wait", alias_of(job, 0))
+    me("wait", "--no-chain", alias_of(job, 0))
     me("remove", job, alias_of(job, 0))
     assert "no job" in me("status", alias_of(job, 0), status=1).stderr
 
@@ -191,7 +194,7 @@ def test_the_member_with_the_arrays_id_goes_on_from_its_own_files(me, own):  # n
         f"sbatch --parsable -d afterok:{own} --wrap 'cat state'",
     )
     legs = [me("logs", job).stdout.strip() for job in completed(me, "member")]
-    me("wait", *legs)
+    me("wait", "--no-chain", *legs)
     assert [me("logs", leg).stdout for leg in legs] == ["1!\n", "2\n"]
 
 
@@ -202,7 +205,7 @@ def test_a_dependency_that_may_mean_a_member_or_its_array_fails_with_a_remedy_th
     )
     remedy = "${SLURM_ARRAY_JOB_ID}_[$SLURM_ARRAY_TASK_MIN-$SLURM_ARRAY_TASK_MAX]"
     me.script("member", text % "$SLURM_ARRAY_JOB_ID")
-    assert remedy in me("wait", me("submit", "member").stdout.split()[0], status=1).stderr
+    assert remedy in me("wait", "--no-chain", me("submit", "member").stdout.split()[0], status=1).stderr
     me.script("member", text % remedy)
     me("run", "--output", "out", "member")
     assert [path.read_text() for path in (me.cwd / "out").rglob("seen")] == ["result.1 result.2\n"]

@@ -28,7 +28,7 @@ def test_a_follower_brings_the_changes_of_a_rerun(jobs, is_fetched):
     follower = after(jobs, rerun, f"{GATE}; echo two >>obs")
     jobs.await_end(rerun)
     if is_fetched:
-        jobs.towline("fetch", rerun, ".")
+        jobs.towline("fetch", "--no-chain", rerun, ".")
     assert jobs.outcome(jobs.let_end(follower)) == ("COMPLETED", "")
     assert jobs.sh("cat obs restart").split() == ["old", "one", "two", "whole"]
 
@@ -38,7 +38,7 @@ def test_a_follower_brings_the_changes_of_a_job_that_the_stand_ins_do_not_know(j
     follower = jobs.await_end(after(jobs, first := jobs.towline("submit", "spin").stdout.strip(), "echo two >>obs"))
     assert jobs.outcome(follower) == ("COMPLETED", "")
     assert jobs.sh("echo too[l]; cat obs restart").split() == ["too[l]", "old", "one", "two", "spun"]
-    assert "only moves forwards" in jobs.towline("fetch", first, ".", status=1).stderr
+    assert "only moves forwards" in jobs.towline("fetch", "--no-chain", first, ".", status=1).stderr
     assert jobs.sh("cat obs").split() == ["old", "one", "two"]
 
 

@@ -28,7 +28,7 @@ def test_submit_the_stand_in_and_a_job_make_the_same_job(me, sh, seed):  # noqa:
     (me.cwd / "prepared").touch()
     jobs = [sh(f"{start} {command} job.slurm probe") for command in (f"{me.program} submit", "sbatch --parsable")]
     jobs.append(me("logs", *completed(me, "job.slurm", "call")).stdout.strip())
-    me("wait", *jobs)
+    me("wait", "--no-chain", *jobs)
     direct, *others = (me("logs", job).stdout for job in jobs)
     assert direct.startswith(("2x1", "1x2")) and others == [direct, direct]
 
@@ -75,7 +75,7 @@ def test_a_script_runs_the_text_that_was_submitted(me):  # noqa: F811
 def test_an_earlier_job_cannot_change_a_submitted_script(me, sh, change):  # noqa: F811
     me.script("job.slurm", "#SBATCH -n 1\necho old")
     job = sh(f"sbatch --parsable -d afterok:$(sbatch --parsable --wrap '{change}') job.slurm")
-    me("wait", job)
+    me("wait", "--no-chain", job)
     assert me("logs", job).stdout == "old\n"
 
 

@@ -85,5 +85,5 @@ def test_a_restored_script_goes_on_with_the_submitted_text_and_can_become_its_ne
     wait_until(lambda: json.loads(me("status", job, "--json").stdout)["state"] == "queued")
     (tmp_path / "gate").touch()
     me("release", job)
-    me("wait", job)
+    me("wait", "--no-chain", job)
     assert me("logs", job).stdout == "waiting\nold\nnew\n"

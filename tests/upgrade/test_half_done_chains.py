@@ -45,12 +45,12 @@ def test_the_rest_of_the_chain_and_its_followers_get_each_change_once(old, new, 
         new("stand-ins", tmp_path / "stand-ins")
         hurry.touch()
         new("release", third)
-        new("wait", early)  # which would otherwise race with the fourth leg for the table
+        new("wait", "--no-chain", early)  # which would otherwise race with the fourth leg for the table
         hurry.with_suffix(".4").touch()
         for job in ("leg4", "leg5"):
-            new("wait", job)
+            new("wait", "--no-chain", job)
         last = json.loads(new("status", "leg5", "--json").stdout)["id"]
-        new("wait", late := sh(f"sbatch --parsable -d afterok:{last} look"))
+        new("wait", "--no-chain", late := sh(f"sbatch --parsable -d afterok:{last} look"))
         rows = ["head", *(f"leg{number}" for number in range(1, 6))]
         assert new("logs", early).stdout.split() == ["col[d]", "restart.3", *rows[:4]]
         assert new("logs", late).stdout.split() == ["col[d]", "restart.5", *rows]
@@ -104,13 +104,13 @@ def test_later_jobs_get_the_side_jobs_and_lack_the_checkpoints_from_before_the_u
         new("remove", removed)
         hurry.touch()
         new("release", third)
-        new("wait", third)
+        new("wait", "--no-chain", third)
         if (commit, removed) == ("1d6c495b", "leg2"):  # only that leg's record told whether it had got side1's files
-            assert "from before the upgrade, has been removed" in new("wait", "leg4", status=1).stderr
+            assert "from before the upgrade, has been removed" in new("wait", "--no-chain", "leg4", status=1).stderr
             return
         new("submit", "look")
         for job in ("leg4", "look"):
-            new("wait", job)
+            new("wait", "--no-chain", job)
         assert new("logs", "leg4").stdout.split() == ["mean.1", "mean.2", "raw.3", "head", "side1", "side2"]
         assert new("logs", "look").stdout.split() == ["par[t]", "tm[p]", "edited"]
     finally:

@@ -30,8 +30,8 @@ def test_it_has_one_leader_and_each_member_follows_itself(old, new, tmp_path):
         new("release", "--all")
         (tmp_path / "go").touch()
         new("put", gate.id, tmp_path / "go")
-        new("wait", *members)
+        new("wait", "--no-chain", *members)
         roles, legs = zip(*(new("logs", job).stdout.split() for job in members), strict=True)
-        new("wait", *legs)
+        new("wait", "--no-chain", *legs)
         assert roles == ("leader", "other")
         assert [new("logs", job).stdout for job in legs] == ["1\n", "2\n"]

@@ -22,6 +22,7 @@ from towline.protocol.job_names import as_ranges as as_ranges
 from towline.store.tree import Progress
 
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
+no_chain_option = click.option("--no-chain", is_flag=True, help="Only these jobs, and none that they submit.")
 _ESCAPE_SEQUENCE = re.compile(r"\x1b\[[0-9;?]*[A-Za-z]|\x1b\][^\x00-\x1f]*(?:\x07|\x1b\\)")
 _CONTROL = re.compile(r"[\x00-\x09\x0b-\x1f\x7f-\x9f\u202a-\u202e\u2066-\u2069]")  # the last two ranges reorder text
 _notes_transcript: Transcript | None = None  # set while stderr is a file that takes live output too

@@ -10,11 +10,11 @@ from typing import Any
 
 import click
 
-from towline.cli.common import connect, harmless, job_ids, json_option, note, print_json, progress_bar
+from towline.cli.common import connect, harmless, job_ids, json_option, no_chain_option, note, print_json, progress_bar
+from towline.cli.fetched_legs import FetchedLegs
 from towline.cli.late_inputs import note_missed_inputs, note_races
 from towline.client.download import Fetched
 from towline.client.looking import committed_name
-from towline.client.places import places_in
 from towline.protocol.base import JobId
 
 
@@ -26,28 +26,34 @@ from towline.protocol.base import JobId
 @click.option("--append", is_flag=True, help="Add a job's appended lines to a file that others have changed too.")
 @click.option("--replace", is_flag=True, help="Take the job's version of such a file, and keep yours as NAME.yours.")
 @click.option("-f", "--follow", is_flag=True, help="Fetch each checkpoint that counts, until the jobs have ended.")
-def fetch(ids: list[JobId], directory: Path, follow: bool, **choices: Any) -> None:
+@no_chain_option
+def fetch(ids: list[JobId], directory: Path, follow: bool, no_chain: bool, **choices: Any) -> None:
     """Write a job's working directory to DIR. Only what DIR lacks is sent.
 
-    For a job that still runs, it is that of the last checkpoint. Several jobs get a folder each, named after the
-    member, or after the id of a job that is in no array. A job that cannot have that name gets job-ID.
+    For a job that has submitted its next leg, it is that of the last leg that has files. For a job that still runs, it
+    is that of the last checkpoint. Several jobs get a folder each, named after the member, or after the id of a job
+    that is in no array. A job that cannot have that name gets job-ID.
     """
     if choices["append"] and choices["replace"]:
         raise click.UsageError("Give --append or --replace, not both")
     with connect() as client:
-        jobs = list({job.id: job for job in client.jobs(ids)}.values())
-        places = places_in(directory, jobs)
+        legs = FetchedLegs(client, ids, directory, follows_chains=not no_chain)
+        jobs = legs.so_far
         note_missed_inputs(client, [job for job in jobs if job.state != "completed"])  # a put may yet mend that
         is_stale = note_missed_inputs(client, [job for job in jobs if job.state == "completed"])
         if follow:
-            fetched = _follow(client.follow_files(places, on_note=note, **choices))
+            fetched = _follow(
+                step for places in legs.in_turn() for step in client.follow_files(places, on_note=note, **choices)
+            )
             is_stale = is_stale or note_missed_inputs(client, fetched.jobs)
         else:
             with progress_bar("Fetching") as progress:
-                fetched = client.fetch_all(places, progress, **choices)
-        is_stale |= note_races(client, fetched.jobs)
+                fetched = client.fetch_all(legs.places, progress, **choices)
+        is_stale |= note_races(client, list({job.id: job for job in (*legs.so_far, *fetched.jobs)}.values()))
+        legs.note_what_is_left()
+    places = legs.places
     for job in fetched.jobs:
-        if job.state != "completed":
+        if job.state != "completed" and job.id in places:
             what = committed_name(job)
             note(f"job {job.id} {'' if job.state == 'failed' else 'is '}{job.state}: {places[job.id]} holds {what}")
     for id, place in places.items():

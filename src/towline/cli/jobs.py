@@ -14,12 +14,14 @@ from towline.cli.common import (
     exit_by_outcome,
     job_ids,
     json_option,
+    no_chain_option,
     note,
     show_live,
     size,
 )
 from towline.cli.late_inputs import note_missed_inputs, note_races
 from towline.cli.launch import show_submitted
+from towline.client.chains import wait_for_chains
 from towline.protocol.base import JobId, Refusal
 
 _TIMED_OUT = 124
@@ -30,11 +32,12 @@ _ids = click.argument("ids", nargs=-1, required=True, callback=job_ids, metavar=
 @click.command()
 @_ids
 @click.option("--timeout", "timeout_s", metavar="D", callback=duration, help="Give up after this long.")
-def wait(ids: list[JobId], timeout_s: float | None) -> None:
-    """Wait for jobs to end. Exits 0 if all completed, 1 if not, 124 on time-out."""
+@no_chain_option
+def wait(ids: list[JobId], timeout_s: float | None, no_chain: bool) -> None:
+    """Wait for jobs to end, and for all that they submit. Exits 0 if all completed, 1 if not, 124 on time-out."""
     with connect() as client:
         try:
-            jobs = client.wait(ids, timeout_s)
+            jobs = client.wait(ids, timeout_s) if no_chain else wait_for_chains(client, ids, timeout_s)
         except TimeoutError:
             note("the time ran out before every job had ended")
             sys.exit(_TIMED_OUT)

@@ -40,14 +40,13 @@ from towline.cli.stdin import (
 )
 from towline.client import Client, Job
 from towline.client.batch_jobs import read_batch_script, slots_of
-from towline.client.chains import descendants
+from towline.client.chains import descendants, was_spare
 from towline.client.placeholders import fill
 from towline.client.session import default_home
 from towline.embedded import create_embedded, temporary_deployment
 from towline.host.home import Home
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.jobs import JobSpec, JobStatus
-from towline.protocol.stops import Withdrawn, was_not_needed
 
 if TYPE_CHECKING:
     from towline.client.members import Member
@@ -94,7 +93,7 @@ def run(output: str | None, **options: Any) -> None:
                 is_stale = note_missed_inputs(client, ended, began_at)
                 _name_killed_processes(client, ended)
                 later = descendants(client, ids) if job.batch or job.before or job.after else []
-                later = [each for each in later if not _was_spare(each.job)]
+                later = [each for each in later if not was_spare(each.job)]
                 is_stale |= not later and note_races(client, jobs + ended)
                 returns.bring_back(ended, legs_follow=bool(later))
             jobs, is_whole = jobs + ended, is_whole and output_was_shown and not is_stale
@@ -106,7 +105,7 @@ def run(output: str | None, **options: Any) -> None:
                     note(f"{doing} job{'s' * (len(ids) > 1)} {as_ranges(ids)}, which the script has submitted")
         if may_come_late:
             refuse_late_stdin()
-        exit_by_outcome([each for each in jobs if not _was_spare(each)], delivered=is_whole)
+        exit_by_outcome([each for each in jobs if not was_spare(each)], delivered=is_whole)
 
 
 @click.command(cls=OptionsFirst)
@@ -231,11 +230,6 @@ def _output_of(member: "Member", output: str) -> Path:
     path = Path(fill(output, member.values))
     has_member = Path(fill(output, {**member.values, "member": "-1"})) != path
     return path if member.spec.member is None or has_member else path / str(member.spec.member)
-
-
-def _was_spare(job: JobStatus) -> bool:
-    """Whether a script has queued it only in case it was needed, and it was not."""
-    return isinstance(job.cause, Withdrawn) or (bool(job.alias) and was_not_needed(job.cause))
 
 
 def _name_killed_processes(client: Client, jobs: Sequence[JobStatus]) -> None:

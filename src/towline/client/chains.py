@@ -1,11 +1,16 @@
 """Finds the jobs that other jobs have submitted with `sbatch` or `qsub`, as the coordinator has them now."""
 
-from collections.abc import Collection
+from collections import defaultdict
+from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 from towline.client.client import Client
+from towline.host.clock import now_s
+from towline.host.tasks import batches
+from towline.protocol.api import MAX_JOBS_PER_REQUEST
 from towline.protocol.base import JobId
-from towline.protocol.jobs import JobStatus
+from towline.protocol.jobs import ENDED, JobStatus
+from towline.protocol.stops import Withdrawn, was_not_needed
 
 
 class Descendant(NamedTuple):
@@ -21,6 +26,70 @@ def descendants(client: Client, ids: Collection[JobId]) -> list[Descendant]:
             known.add(job.id)
             found.append(Descendant(job, job.submitter))
     return found
+
+
+def was_spare(job: JobStatus) -> bool:
+    """Whether a script has queued it only in case it was needed, and it was not."""
+    return isinstance(job.cause, Withdrawn) or (bool(job.alias) and was_not_needed(job.cause))
+
+
+def wait_for_chains(client: Client, ids: Sequence[JobId], timeout_s: float | None) -> list[JobStatus]:
+    """As `Client.wait`, and also for all that these submit, directly or not. Those are returned too, if they count."""
+    began_s, named = now_s(), client.wait(ids, timeout_s)
+    ended, later = named, list[JobStatus]()
+    while callers := [job.id for job in ended if job.has_submitted or not job.ranks]:  # or it has been removed
+        known, ended = {job.id for job in (*named, *later)}, []
+        for due in batches(
+            [job.id for job, _ in descendants(client, callers) if job.id not in known], MAX_JOBS_PER_REQUEST
+        ):
+            ended += client.wait(due, timeout_s and max(0.0, began_s + timeout_s - now_s()))
+        later += ended
+    return named + [job for job in _newest_tries(later) if not was_spare(job)]
+
+
+def _newest_tries(jobs: Sequence[JobStatus]) -> list[JobStatus]:
+    tries = {id for job in jobs for id in job.rerun_of}
+    return [job for job in jobs if job.id not in tries]
+
+
+class Chains:
+    """What some jobs have submitted so far, directly or not."""
+
+    def __init__(self, client: Client, jobs: Sequence[JobStatus]) -> None:
+        self._client, self._submitted = client, defaultdict[JobId, list[JobStatus]](list)
+        if callers := [job.id for job in jobs if job.has_submitted]:
+            for job in client.jobs(after=min(callers, key=int)):
+                if job.submitter and not was_spare(job):
+                    self._submitted[job.submitter].append(job)
+
+    def after(self, job: JobStatus) -> list[JobStatus]:
+        found = list(self._submitted[job.id])
+        for each in found:  # which grow meanwhile
+            found += self._submitted[each.id]
+        return found
+
+    def legs_from(self, job: JobStatus) -> list[JobStatus]:
+        """The job and its later legs, each of which starts from the final directory of the one before."""
+        legs = [job]
+        while leg := _next_leg(legs[-1], self._submitted[legs[-1].id]):
+            legs.append(leg)
+        return legs
+
+    def legs_before(self, job: JobStatus) -> list[JobStatus]:
+        had = self._client.jobs_had_by(job)[-MAX_JOBS_PER_REQUEST:] if job.submitter else []
+        by_id, legs = {each.id: each for each in (self._client.jobs(had, missing_ok=True) if had else ())}, [job]
+        while leg := by_id.get(legs[-1].submitter):
+            legs.append(leg)
+        return legs[:0:-1]
+
+
+def _next_leg(job: JobStatus, submitted: Sequence[JobStatus]) -> JobStatus | None:
+    """Of several, it is the one that has gone on in turn, or else the namesake. A rerun takes its try's place."""
+    newest = [each for each in _newest_tries(submitted) if each.snapshot or each.state not in ENDED]
+    namesakes = [each for each in newest if (each.name, each.member) == (job.name, job.member)]
+    legs = [each for each in newest if each.has_submitted] or namesakes or newest
+    legs = legs if len(legs) == 1 else [each for each in legs if each in namesakes]
+    return legs[0] if len(legs) == 1 else None
 
 
 def cancel_chains(client: Client, ids: Collection[JobId]) -> None:

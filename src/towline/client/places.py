@@ -2,7 +2,7 @@
 
 import os
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from pathlib import Path
 
 from towline.client.fetching.record import Owner, has_record, identity_of, is_earlier_try, load_record, tries_of
@@ -10,13 +10,16 @@ from towline.protocol.base import JobId, Refusal
 from towline.protocol.jobs import JobStatus
 
 
-def places_in(directory: Path, jobs: Sequence[JobStatus]) -> dict[JobId, Path]:
+def places_in(
+    directory: Path, jobs: Sequence[JobStatus], legs: Mapping[JobId, Sequence[JobStatus]]
+) -> dict[JobId, Path]:
     """A member's folder has its number, and any other job's its id. A job that cannot have that gets `job-ID`.
 
-    So a member's folder passes only to a rerun of that job. A lone job goes to the directory itself,
-    unless earlier fetches have filled that with folders.
+    So a member's folder passes only to a rerun of that job, and among the `legs` of its chain. A lone job goes to the
+    directory itself, unless earlier fetches have filled that with folders.
     """
-    if len(jobs) == 1 and not _has_folders(directory, jobs[0]):
+    of_legs = {job.id: {identity_of(leg) for leg in legs[job.id] if leg.id != job.id} for job in jobs}
+    if len(jobs) == 1 and not _has_folders(directory, jobs[0], of_legs[jobs[0].id]):
         return {jobs[0].id: directory}
     rivals = defaultdict(list)
     for job in jobs:
@@ -26,9 +29,10 @@ def places_in(directory: Path, jobs: Sequence[JobStatus]) -> dict[JobId, Path]:
     for job in jobs:
         own, apart = directory / str(job.id if job.member is None else job.member), directory / f"job-{job.id}"
         if job.member is None:
-            is_free = _owner_of(own) is Owner.JOB or not (has_members or has_record(_real(apart)))
+            is_own = _owner_of(own) is Owner.JOB or _holds_any(own, of_legs[job.id])
+            is_free = is_own or not (has_members or has_record(_real(apart)))
         else:
-            is_free = _may_take(own, job, rivals[job.member])
+            is_free = _may_take(own, job, rivals[job.member], of_legs[job.id])
             if is_free and _owner_of(own) is Owner.JOB:
                 raise Refusal(
                     f"{own} holds job {job.member}, so member {job.member} cannot go there. Choose another directory"
@@ -37,20 +41,27 @@ def places_in(directory: Path, jobs: Sequence[JobStatus]) -> dict[JobId, Path]:
     return places
 
 
-def _may_take(folder: Path, job: JobStatus, rivals: Sequence[JobStatus]) -> bool:
-    """Whether only this job and its earlier tries have been fetched to a member's folder, or are to be now."""
+def _may_take(folder: Path, job: JobStatus, rivals: Sequence[JobStatus], of_legs: set[str]) -> bool:
+    """Whether only this job, its legs and its earlier tries have been fetched to a member's folder, or will be."""
     identity, record = identity_of(job), load_record(_real(folder))
     holders = {each.job for real, each in record.written.items() if os.path.lexists(real)}
-    others = holders - {identity} if record.owner is not Owner.JOB else set()  # the caller refuses a plain job's
+    others = holders - {identity, *of_legs} if record.owner is not Owner.JOB else set()  # the caller refuses a job's
     is_newest_try = all(each.id in (job.id, *job.rerun_of) for each in rivals)
     is_unrivalled = is_newest_try or (identity in holders and not any(job.id in each.rerun_of for each in rivals))
     return is_unrivalled and all(is_earlier_try(other, identity, tries_of(job)) for other in others)
 
 
-def _has_folders(directory: Path, job: JobStatus) -> bool:
+def _holds_any(folder: Path, identities: Collection[str]) -> bool:
+    if not identities or _owner_of(folder) is not Owner.UNKNOWN:
+        return False
+    return any(each.job in identities for each in load_record(_real(folder)).written.values())
+
+
+def _has_folders(directory: Path, job: JobStatus, of_legs: set[str]) -> bool:
     """Whether earlier fetches have given this job, or its fellow members, folders in the directory."""
     if job.member is None:
-        return _owner_of(directory / f"job-{job.id}") is not None or _owner_of(directory / job.id) is Owner.JOB
+        own, apart = directory / job.id, directory / f"job-{job.id}"
+        return _owner_of(apart) is not None or _owner_of(own) is Owner.JOB or _holds_any(own, of_legs)
     may_be_its_own = _owner_of(directory / str(job.member)) is Owner.UNKNOWN and not has_record(_real(directory))
     return may_be_its_own or Owner.MEMBER in _owners_in(directory)
 

@@ -299,6 +299,7 @@ class JobStatus(Record):
     array_id: JobId = ""  # this and the next are as in `QueueJob`
     alias: str = ""  # it names the job as well as its id does
     call: CallStatus | None = None  # if another job has submitted it
+    has_submitted: bool = False  # other jobs. It is not shown as ended before all of them exist
     events: list[UserEvent] = []  # its newest signals and puts, and all that it has yet to get
     spent: TimeSpent | None = None
     last_output: LastOutput | None = None

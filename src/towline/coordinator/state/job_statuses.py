@@ -90,6 +90,7 @@ class JobStatuses:
             datasets=spec.datasets,
             events=job.events,
             moves=timesheets.moves(job),
+            has_submitted=job.calls_taken > 0,
         )
         if job.kept:
             status.snapshot = status.checkpoint = stored(job.kept[-1].root)
