@@ -1,5 +1,6 @@
 """Notes the open files of one rank's parked processes. reopen.py is the way back."""
 
+import bisect
 import contextlib
 import errno
 import fcntl
@@ -126,12 +127,15 @@ class OpenFiles:
         _, offset, _, octal_flags = info.split(maxsplit=4)[:4]
         flags = int(octal_flags, 8)
         seen = self._seen.setdefault(identity(found), [])
-        index = next((index for *other, index in seen if procfs.same_open_file(pid, fd, *other)), len(self.files))
-        if index == len(self.files):
+        at = bisect.bisect_left(seen, 0, key=lambda other: procfs.compare_open_files(other[0], other[1], pid, fd))
+        if at < len(seen) and not procfs.compare_open_files(*seen[at][:2], pid, fd):
+            index = seen[at][2]
+        else:
+            index = len(self.files)
             file = OpenFile(kind="path", flags=flags & ~os.O_CLOEXEC, offset=int(offset))
             self._classify(file, remote, fd, found, info)
             self.files.append(file)
-            seen.append((pid, fd, index))
+            seen.insert(at, (pid, fd, index))
         return Descriptor(fd, index, bool(flags & os.O_CLOEXEC), self._locks(self.files[index], info))
 
     def _classify(self, file: OpenFile, remote: RemoteProcess, fd: int, found: os.stat_result, info: bytes) -> None:

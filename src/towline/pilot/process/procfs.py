@@ -153,16 +153,21 @@ def system_call(*words: int) -> int:
     return result
 
 
-def shares(pid: int, other_pid: int, kind: int, fd: int = 0, other_fd: int = 0) -> bool:
-    """`kind` is that of kcmp(2)."""
+def _compare(pid: int, other_pid: int, kind: int, fd: int, other_fd: int) -> int:
     try:
-        return system_call(_SYS_KCMP, pid, other_pid, kind, fd, other_fd) == 0
+        return (0, -1, 1)[system_call(_SYS_KCMP, pid, other_pid, kind, fd, other_fd)]
     except OSError as error:
         raise OSError(error.errno, "kcmp is not allowed on this node") from None
 
 
-def same_open_file(pid: int, fd: int, other_pid: int, other_fd: int) -> bool:
-    return shares(pid, other_pid, 0, fd, other_fd)
+def shares(pid: int, other_pid: int, kind: int, fd: int = 0, other_fd: int = 0) -> bool:
+    """`kind` is that of kcmp(2)."""
+    return not _compare(pid, other_pid, kind, fd, other_fd)
+
+
+def compare_open_files(pid: int, fd: int, other_pid: int, other_fd: int) -> int:
+    """0 if they are one open file, and else -1 or 1, in an order that holds while both are open."""
+    return _compare(pid, other_pid, 0, fd, other_fd)
 
 
 def read_directory(fd: int) -> bool:
