@@ -32,7 +32,7 @@ SHARED = {
     "files": {
         "files/file_table.h": "file_table more_files new_times SLOTS... LOG_BYTES... SLOTS_PER_MARK FILTER_STEPS"
         " NO_TOKEN... USED... DOORBELL_OFF... STALE... CREATED... AFRESH SOUGHT... TIMED UNCHANGED UNLINKED_ID..."
-        " WAS_OPENED...",
+        " WAS_OPENED... present_blocks STRETCHES...",
         "files/call.h": "request Kind=RING OUTSIDE_CONTENT... RANK_GIVEN_NO_FILE LOCK_EXCLUSIVE... KERNELS_OWN"
         " ONLY_ASKS_FOR_ROOM...",
         "files/data.h": "UNFETCHED_END_AT",

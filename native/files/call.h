@@ -209,6 +209,9 @@ extern __thread __attribute__((tls_model("initial-exec"))) int opens_to_append;
 int raise_guard(void);
 /* locks.c */
 long on_lock(struct call *);
+/* present_blocks.c. The first is for a process's start and each restore, and returns 0 or an error. */
+long map_present_blocks(int board);
+int is_present(const struct entry *entry, int64_t from, int64_t to);
 /* status.c */
 long run_stat(struct call *);
 /* listing.c */

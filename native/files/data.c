@@ -6,9 +6,7 @@
 
 static long make_present(struct call *call, struct entry *entry, int64_t from, int64_t to) {
     if (entry->flags & FOREIGN) return need(call, (struct request){RECALL, entry->id});
-    if (!(entry->flags & STALE) || from < 0) return 0;
-    uint64_t present = entry->present;
-    if (from >= (int64_t)(present >> 32) * BLOCK_BYTES && to < (int64_t)(uint32_t)present * BLOCK_BYTES) return 0;
+    if (!(entry->flags & STALE) || from < 0 || is_present(entry, from, to)) return 0;
     return consent(call, (struct request){FETCH, entry->id, from, to}, entry->version);
 }
 

@@ -504,6 +504,7 @@ static void join_node(void) {
     long fd = SYS(openat, ROOT_FD, ".board", O_RDWR | O_CLOEXEC);
     long at = SYS(mmap, file_table, sizeof *file_table, PROT_READ | PROT_WRITE,
                   MAP_SHARED | (file_table ? MAP_FIXED : 0), fd, 0);
+    if (at >= 0) at = map_present_blocks(fd) ?: at;
     SYS(close, fd);
     if (at < 0) give_up("towline: this process has lost the job's directory, which was open as " ROOT_PATH "\n");
     file_table = (void *)at;

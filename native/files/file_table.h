@@ -32,7 +32,8 @@ enum {
     MAPPED_ELSEWHERE = 1024, /* a write of up to FLAG_BYTES travels with the log, and so shows there in its turn */
     KEEPS_UNFETCHED = 2048, /* a longer one must not be overwritten until it has been fetched */
     MAY_RUN = 4096, /* it is a program, and some node may be running it */
-    INCOMPLETE = 8192 /* it is a directory, and the disk may lack some of its files: pilot/files/replica/deferred.py */
+    INCOMPLETE = 8192, /* it is a directory, and the disk may lack some of its files: pilot/files/replica/deferred.py */
+    SHARABLE = 16384 /* no other node has an exclusive `flock` lock on it, or can take one without asking this one */
 };
 
 struct lock {
@@ -151,6 +152,18 @@ struct file_table {
 struct more_files {
     struct entry entries[MORE_SLOTS];
     struct attributes attributes[MORE_SLOTS];
+};
+
+/* Follows `more_files` in the file. See pilot/files/replica/present_blocks.py. */
+enum { STRETCHES = 1 << 15, STRETCH_BLOCKS = 64, STRETCH_STEP = 20251 };
+struct stretch {
+    _Atomic uint64_t changes; /* odd while the proxy gives the place to another stretch */
+    _Atomic uint64_t id, number; /* the file, and which of its stretches this is */
+    _Atomic int64_t version; /* of the file's entry */
+    _Atomic uint64_t blocks; /* a bit for each that is here */
+};
+struct present_blocks {
+    struct stretch stretches[STRETCHES];
 };
 _Static_assert(offsetof(struct file_table, entries) == 12288 + 8 * MAX_NODES + LOG_BYTES, "as in the first release");
 

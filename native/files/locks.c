@@ -9,7 +9,8 @@ enum { WAITS_PER_REPORT = 25 };
 static long free_elsewhere(struct call *call, struct entry *entry, struct request request) {
     if (file_table->alone) return 0;
     hold(call, &entry->lock);
-    long verdict = entry->flags & UNLOCKED ? 0 : consent(call, request, entry->lock_turn);
+    int is_free = entry->flags & UNLOCKED || (entry->flags & SHARABLE && request.detail == LOCK_WHOLE_FILE);
+    long verdict = is_free ? 0 : consent(call, request, entry->lock_turn);
     entry->lock_uses += !verdict;
     return verdict;
 }

@@ -34,6 +34,7 @@ MAPPED_ELSEWHERE = 1024
 KEEPS_UNFETCHED = 2048
 MAY_RUN = 4096
 INCOMPLETE = 8192
+SHARABLE = 16384
 CREATED = 0
 LINKED = 1
 REMOVED = 2
@@ -57,6 +58,9 @@ WAS_OPENED = 1
 PRINTS_TO_LOG = 2
 PRINTS_TO_DEVICE = 3
 WAS_REWOUND = 4
+STRETCHES = 32768
+STRETCH_BLOCKS = 64
+STRETCH_STEP = 20251
 OUTSIDE_CONTENT = 0
 OUTSIDE_NAME = 1
 OUTSIDE_PERHAPS = 2
@@ -259,6 +263,24 @@ class NewTimes(ctypes.Structure):
     _fields_ = [
         ("atime_ns", ctypes.c_int64),
         ("mtime_ns", ctypes.c_int64),
+    ]
+
+
+class Stretch(ctypes.Structure):
+    __slots__ = ()
+    _fields_ = [
+        ("changes", ctypes.c_uint64),
+        ("id", ctypes.c_uint64),
+        ("number", ctypes.c_uint64),
+        ("version", ctypes.c_int64),
+        ("blocks", ctypes.c_uint64),
+    ]
+
+
+class PresentBlocks(ctypes.Structure):
+    __slots__ = ()
+    _fields_ = [
+        ("stretches", Stretch * 32768),
     ]
 
 

@@ -21,7 +21,7 @@ from towline.pilot.files.coherence.claims import Claims
 from towline.pilot.files.coherence.content import Content
 from towline.pilot.files.coherence.deadlocks import Deadlocks
 from towline.pilot.files.coherence.exchange import MOST_EAGER_NODES, Exchange
-from towline.pilot.files.coherence.hub import Grant, Note, Probe, Probed, Revoke
+from towline.pilot.files.coherence.hub import Grant, Note, Probe, Probed, Revoke, Share, Shared
 from towline.pilot.files.coherence.locks import Locks
 from towline.pilot.files.coherence.token_holder import TokenHolder
 from towline.pilot.files.coherence.unlinked import Unlinked
@@ -486,6 +486,10 @@ class Workspace:
                 self._locks.on_probe(note)
             case Probed():
                 self._locks.on_probed(note)
+            case Share():
+                self._locks.on_share(note)
+            case Shared():
+                self._locks.on_shared(note)
 
     async def _on_change(self, change: Change, origin: int) -> None:
         if isinstance(change, Dropped):

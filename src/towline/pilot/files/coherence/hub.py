@@ -67,6 +67,12 @@ class Probe(_Note):
     end: int
     exclusive: bool
     whole_file: bool  # flock, which does not interact with fcntl
+    is_new: bool = False  # the file was made in this incarnation, so no lock on it has been restored
+
+    @property
+    def only_shares(self) -> bool:
+        """Any other probe ends the right that `Shared` has given."""
+        return self.whole_file and not self.exclusive
 
 
 class Probed(_Note):
@@ -75,9 +81,26 @@ class Probed(_Note):
     conflict: bool
     conflict_anywhere: bool  # if the lock were for all of the file
     has_locks: bool  # of any kind
+    nodes: int = 1  # that this is the answer of
 
 
-Note = Batch | Applied | Settled | Want | Grant | Revoke | Yield | Probe | Probed
+class Share(_Note):
+    """To every node: do you hold an exclusive `flock` lock on this file? Take none without asking.
+
+    The hub drops one that comes while the last for that file is still being answered.
+    """
+
+    id: int
+
+
+class Shared(_Note):
+    """The answer, of a whole subtree. From the hub to every node, it grants all of them the right to shared locks."""
+
+    id: int
+    is_granted: bool
+
+
+Note = Batch | Applied | Settled | Want | Grant | Revoke | Yield | Probe | Probed | Share | Shared
 
 
 class Hub:
@@ -91,6 +114,8 @@ class Hub:
         self._revoked = False
         self._wants: dict[int, Token] = {}
         self._served_last = 0
+        self._asked_about: set[int] = set()  # the files on which a lock has been wanted
+        self._sharing: dict[int, bool] = {}  # by file, until all have answered: whether no probe has come between
 
     def receive(self, node: int, note: Note) -> None:
         match note:
@@ -98,6 +123,7 @@ class Hub:
                 self._batches += 1
                 self._unsettled[node].append(self._batches)
                 self._unapplied.append(node)
+                self._asked_about.difference_update(note.dropped)
                 self._send(EVERYONE, note)
             case Applied():
                 while len(self._unapplied) > self._batches - note.batches:
@@ -110,9 +136,25 @@ class Hub:
                 self._holders.discard(node)
                 self._pass_token()
             case Probe():
-                self._send(EVERYONE, note)
+                self._pass_probe(note)
             case Probed():
                 self._send(note.asker, note)
+            case Share() if note.id not in self._sharing:
+                self._asked_about.add(note.id)
+                self._sharing[note.id] = True
+                self._send(EVERYONE, note)
+            case Shared():
+                self._send(EVERYONE, Shared(note.id, self._sharing.pop(note.id) and note.is_granted))
+
+    def _pass_probe(self, probe: Probe) -> None:
+        if probe.is_new and probe.id not in self._asked_about:
+            self._send(probe.origin, probe)
+            self._send(probe.origin, Probed(probe.origin, probe.number, False, False, False, len(self._nodes) - 1))
+        else:
+            self._send(EVERYONE, probe)
+        self._asked_about.add(probe.id)
+        if probe.id in self._sharing and not probe.only_shares:
+            self._sharing[probe.id] = False
 
     def _settle(self, origin: int, batches: int) -> None:
         numbers = self._unsettled[origin]

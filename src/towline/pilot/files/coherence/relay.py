@@ -1,15 +1,15 @@
 """Passes notes between the nodes and the hub along the gang's tree, so that no node talks to more than its neighbours.
 
-Notes keep their order in each direction. Two kinds are summed up on the way, since the hub would otherwise hear from
-every node about every batch and every removed file: how far a subtree has applied, and what all of it has dropped.
+Notes keep their order in each direction. Three kinds are summed up on the way, since the hub would otherwise hear from
+every node about each: how far a subtree has applied, what all of it has dropped, and whether it lets a file be shared.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from towline.pilot.files.coherence.hub import EVERYONE, Applied, Batch, Hub, Note
+from towline.pilot.files.coherence.hub import EVERYONE, Applied, Batch, Hub, Note, Shared
 from towline.protocol.gang_tree import GangTree
 
 Routed = tuple[int, Note]  # with its sender on the way up, and its receiver on the way down
@@ -29,6 +29,7 @@ class Relay:
         self._applied = dict.fromkeys(self.children, self._reported)
         self._applied |= {each: Applied(0, each) for each in (node, *self._leaves)}
         self._drops = Counter[int]()  # by file: how many of this node and its children have reported it
+        self._shared: dict[int, list[bool]] = defaultdict(list)  # by file: their answers so far
 
     def pass_up(self, sender: int, note: Note) -> None:
         if isinstance(note, Applied):
@@ -38,6 +39,11 @@ class Relay:
             sender, self._reported = self._node, note
         elif isinstance(note, Batch) and note.dropped and self.children:
             note = replace(note, dropped=self._dropped_by_all(note.dropped))
+        elif isinstance(note, Shared):
+            self._shared[note.id].append(note.is_granted)
+            if len(self._shared[note.id]) <= len(self.children):
+                return
+            note = Shared(note.id, all(self._shared.pop(note.id)))
         if self._hub:
             self._hub.receive(sender, note)
         elif self.parent is not None:

@@ -33,6 +33,7 @@ from towline.host.layouts.files import (
     WriteIntent,
 )
 from towline.host.native import NATIVE_DIR
+from towline.pilot.files.replica import present_blocks
 from towline.store.times import mtime_of
 
 NO_SLOT = 2**31 - 1  # of a file that is not on the disk yet: see `deferred.py`
@@ -139,10 +140,6 @@ class Entry(ctypes.Structure):
     def is_as_noted(self, status: os.stat_result) -> bool:
         return bool(self.size == status.st_size and (self.unstamped or self.mtime_ns == mtime_of(status)))
 
-    def show_present(self, start: int, end: int) -> None:
-        first, last = -(-start // BLOCK_BYTES), min(end // BLOCK_BYTES, 2**32 - 1)
-        self.present = first << 32 | last if first < last else 0
-
 
 class _MoreFiles(ctypes.Structure):
     _fields_ = [
@@ -150,11 +147,14 @@ class _MoreFiles(ctypes.Structure):
     ]
 
 
+_PRESENT_AT: Final = _MORE_AT + ctypes.sizeof(_MoreFiles)
+
+
 class FileTable:
     def __init__(self, path: Path, root: Path, epoch: int, *, alone: bool, most_files: int = MAX_FILES) -> None:
         self._fd = os.open(path, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600)
         weakref.finalize(self, os.close, self._fd)
-        os.ftruncate(self._fd, _MORE_AT + ctypes.sizeof(_MoreFiles))
+        os.ftruncate(self._fd, _PRESENT_AT + present_blocks.TABLE_BYTES)
         # A look at a page with no memory behind it kills the proxy if /dev/shm is full. So what it reads of its own
         # accord is allocated now, but for the large tables, which are read through the descriptor.
         intents_at = native.FileTable.write_intents.offset
@@ -183,7 +183,7 @@ class FileTable:
 
     def free_entries(self) -> None:
         """When the incarnation has ended. The mapping itself lasts until the garbage collector comes to it."""
-        punch_holes(self._fd, [(_ENTRIES_AT, _ATTRIBUTES_END), (_MORE_AT, _MORE_AT + ctypes.sizeof(_MoreFiles))])
+        punch_holes(self._fd, [(_ENTRIES_AT, _ATTRIBUTES_END), (_MORE_AT, _PRESENT_AT)])
 
     def stamp(self) -> int:
         """A number that no process of the job has seen on this file table, or on one of an earlier epoch."""
@@ -198,6 +198,16 @@ class FileTable:
     @functools.cached_property
     def _more(self) -> _MoreFiles:
         return _MoreFiles.from_buffer(mmap.mmap(self._fd, ctypes.sizeof(_MoreFiles), offset=_MORE_AT))
+
+    @functools.cached_property
+    def _present_blocks(self) -> present_blocks.PresentBlocks:
+        return present_blocks.PresentBlocks(self._fd, _PRESENT_AT)
+
+    def show_present(self, entry: Entry, present: tuple[int, int], read: tuple[int, int]) -> None:
+        """Of a stale file: the range that is here around a read."""
+        first, last = -(-present[0] // BLOCK_BYTES), min(present[1] // BLOCK_BYTES, 2**32 - 1)
+        entry.present = first << 32 | last if first < last else 0
+        self._present_blocks.show(entry.id, entry.version, present, read)
 
     def entry(self, slot: int) -> Entry:
         entry: Entry = self._entries[slot] if slot < SLOTS else self._more.entries[slot - SLOTS]

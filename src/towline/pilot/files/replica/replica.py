@@ -9,7 +9,7 @@ import contextlib
 import os
 import stat
 import time
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 
@@ -48,6 +48,7 @@ from towline.store.paged.names import ROOT, WORK
 
 # Sets aside what a cut still needs of a range, before it is overwritten: the file's id, the range, and a descriptor.
 Preserve = Callable[[int, int, int, int], Awaitable[None]]
+_MOST_LATELY_MADE = 1024
 
 
 def _set_times(fd: int, inode: Inode) -> None:
@@ -77,6 +78,7 @@ class Replica:
         self.keeps_all_current = False
         self.fault: CannotFollow | None = None  # that the disk may not show, and for which no cut may count
         self.mapped_elsewhere: set[int] = set()
+        self.lately_made = deque[int](maxlen=_MOST_LATELY_MADE)  # by this node's processes
         self.unsynced: set[int] = set()  # see `late_errors.py`
         # For `audit.py`:
         self.always_asked_for: set[int] = set()  # by their readers, even once they are here. See `unread.py`
@@ -150,6 +152,8 @@ class Replica:
                 self.cleared.note_change(change)
                 self._change_names(change, show=show)
                 self.outbox.append(change)
+                if isinstance(change, Created):
+                    self.lately_made.append(change.id)
             elif change.id in self.model.inodes:
                 if isinstance(change, Wrote):
                     written[change.id] = change.appended

@@ -98,7 +98,7 @@ class ContentRequests:
             await self._evicting.note_fetched(file_id)
             entry = self._replica.entry(file_id)
             if (missing := self._replica.missing.get(file_id)) and file_id not in self._replica.always_asked_for:
-                entry.show_present(*missing.gap_at(start))
+                self._replica.file_table.show_present(entry, missing.gap_at(start), (start, end))
             return int(entry.version)
 
     async def _before_overwriting(self, request: Request) -> int:
