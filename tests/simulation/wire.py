@@ -12,7 +12,7 @@ from tests.simulation.links import Socket
 from towline.net.link import Link
 from towline.protocol.store import Roster
 from towline.store.api import Data, ErrorCode, StoreError, digest_of
-from towline.store.wire import WIRE_VERSION, Chunks, DiskState, Header, Take
+from towline.store.wire import WIRE_VERSION, Allowance, Chunks, DiskState, Header, Take
 
 T = TypeVar("T")
 
@@ -54,7 +54,7 @@ class Wire:
         self._chunks = message[1]
         return header
 
-    async def read_chunks(self, header: Header) -> Chunks:
+    async def read_chunks(self, header: Header, allowance: Allowance | None = None) -> Chunks:
         return {digest_of(chunk): chunk for chunk in self._chunks}
 
     async def reply(self, body: object, chunks: Sequence[Data] = (), bytes_s: float | None = None) -> None:

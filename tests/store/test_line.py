@@ -3,25 +3,19 @@
 import asyncio
 import math
 import random
-import selectors
-from types import SimpleNamespace
 
 import pytest
 
+from tests.store.hardware import CHUNK, MB, Card, Site, later, send, simulation  # noqa: F401
 from towline.host import clock
-from towline.host.tasks import Tasks
-from towline.protocol.store import CompareTallies, Hold
+from towline.protocol.store import Hold
 from towline.protocol.transfers import Priority, Tally, Urgency
-from towline.store.api import StoreError
 from towline.store.fleet import Fleet
-from towline.store.server.file_system_turns import FileSystemTurns
-from towline.store.server.line import Line, Transfer
+from towline.store.server.line import Transfer
 from towline.store.server.ordering import Standing, in_order
-from towline.store.server.window import Kind, Window
+from towline.store.server.places import Kind
+from towline.store.server.window import Window
 from towline.store.turns import Turn
-
-MB = 1 << 20
-CHUNK = 4 * MB
 
 
 def rescue(name, due_s, worth_s, size=100, done=0):
@@ -74,150 +68,34 @@ def test_the_order_does_not_depend_on_which_transfer_a_server_saw_first(seed):
     assert sorted(names(transfers, 10).split(",")[:-1]) == sorted(map(str, range(30)))
 
 
-@pytest.fixture
-def simulate(monkeypatch):
-    """Runs a coroutine on a loop whose clock jumps to the next timer."""
-    now = SimpleNamespace(s=0.0)
-
-    class Jumping(selectors.SelectSelector):
-        def select(self, timeout):
-            assert timeout is not None and now.s < 1000, "it never ends"
-            now.s += timeout
-            return []
-
-    monkeypatch.setattr(clock, "time", SimpleNamespace(clock_gettime=lambda _: now.s, CLOCK_BOOTTIME=None))
-
-    def new_loop():
-        loop = asyncio.SelectorEventLoop(Jumping())
-        loop.time = lambda: now.s
-        return loop
-
-    with asyncio.Runner(loop_factory=new_loop) as runner:
-        yield runner.run
+def has_turn(place):
+    return place.given is None or place.given.done()
 
 
-class Card:
-    """Carries slices of all its messages in turn."""
-
-    def __init__(self, mb_s):
-        self.mb_s, self._lock = mb_s, asyncio.Lock()
-
-    async def carry(self, size_bytes):
-        async with self._lock:
-            await asyncio.sleep(size_bytes / MB / self.mb_s)
-
-
-async def send(size_bytes, *cards):
-    async def through(card):
-        for _ in range(8):
-            await card.carry(size_bytes / 8)
-
-    await asyncio.gather(*map(through, cards))
-
-
-class Server:
-    def __init__(self, site, index, mb_s):
-        self.index, self.card, self.is_dead, self._site = index, Card(mb_s), False, site
-        self.window, self.turns = Window(32, 0.15), FileSystemTurns(site.background)
-        self.line = Line(site.fleet(str(index)), lambda: self.window.bytes_s + self.turns.bytes_s)
-
-    def is_suspect(self):
-        return self.is_dead
-
-    async def answer(self, sender, request):
-        await asyncio.sleep(0.001)
-        self._site.requests += 1
-        if isinstance(request, CompareTallies):
-            answer = self.line.compare(sender, request.own)
-        else:
-            transfer = self.line.write(request.hold, request.urgency, request.priority)
-            answer = await self.turns.watch(transfer, request.node, request.is_paused, request.wrote_bytes)
-        if self.is_dead:
-            raise StoreError("it is out of reach")
-        return answer
-
-
-class Site:
-    def __init__(self, servers, mb_s):
-        self.background, self.requests, self.ended_s = Tasks(self._failed), 0, {}
-        self.servers = [Server(self, index, mb_s) for index in range(servers)]
-
-    def _failed(self, error):
-        asyncio.get_running_loop().stop()
-
-    def fleet(self, name):
-        def coordinating_server(_):
-            server = min(self.servers, key=Server.is_suspect)
-            return SimpleNamespace(
-                index=server.index,
-                is_suspect=server.is_suspect,
-                call=lambda request, _: server.answer(name, request),
-                promptly=lambda call, _: call,
-            )
-
-        network = SimpleNamespace(identity=SimpleNamespace(site="a", name=name))
-        return SimpleNamespace(network=network, background=self.background, coordinating_server=coordinating_server)
-
-    async def put(self, name, mb, node_mb_s, *, worth_s=1.0, due_in_s=None, urgency=Urgency.RESCUE, streams=3):
-        """One node, whose streams take the chunks as they are free and go round the servers."""
-        priority, card, began_s = Priority(due_in_s, worth_s, mb * MB), Card(node_mb_s), clock.now_s()
-        chunks, draw = iter(range(mb * MB // CHUNK)), random.Random(name)
-
-        async def stream():
-            for _ in chunks:
-                server = draw.choice([each for each in self.servers if not each.is_dead])
-                transfer = server.line.write(Hold(name), urgency, priority.after(clock.now_s() - began_s))
-                place = await server.window.enter(transfer)
-                await send(CHUNK, card, server.card)
-                place.leave(CHUNK)
-
-        await asyncio.gather(*(stream() for _ in range(streams)))
-        self.ended_s[name] = clock.now_s()
-
-    async def write_packs(self, name, mb, node_mb_s, file_system, *, worth_s=1.0, nodes=1):
-        async def node():
-            turn = Turn(self.fleet("node"), Hold(name), Urgency.RESCUE, Priority(None, worth_s, nodes * mb * MB))
-            card = Card(node_mb_s)
-            for _ in range(mb * MB // CHUNK):
-                turn.begin()
-                await turn.begin_write()
-                await send(CHUNK, card, file_system)
-                turn.end_write(CHUNK)
-            turn.end()
-
-        await asyncio.gather(*(node() for _ in range(nodes)))
-        self.ended_s[name] = clock.now_s()
-
-    async def run(self, *work):
-        await asyncio.gather(*work)
-        await self.background.close()
-        return self.ended_s
-
-
-async def later(delay_s, work):
-    await asyncio.sleep(delay_s)
-    await work
+def take_all(window, transfer):
+    """The places that it is given at once."""
+    taken = []
+    while has_turn(place := window.ask(transfer)):
+        taken.append(place)
+    window.leave(place)
+    return taken
 
 
 def test_places_go_by_urgency_and_then_to_the_older_transfer(simulate):
     site, window, order = Site(1, 0), Window(1), []
-
-    async def enter(transfer):
-        place = await window.enter(transfer)
-        order.append(transfer)
-        place.leave()
 
     async def run():
         transfers = []
         for name, urgency in [(name, urgency) for name in "ba" for urgency in reversed(Urgency)]:
             transfers.append(site.servers[0].line.write(Hold(name, 1, urgency), urgency, Priority(size_bytes=10**9)))
             await asyncio.sleep(0.01)
-        first = await window.enter(Transfer(Urgency.RESCUE))
-        tasks = [asyncio.create_task(enter(each)) for each in reversed(transfers)]
-        await asyncio.sleep(0)
-        tasks.pop().cancel()
-        first.leave()
-        await asyncio.gather(*tasks)
+        last, places = window.ask(Transfer(Urgency.RESCUE)), [window.ask(each) for each in reversed(transfers)]
+        window.leave(places.pop())
+        while places:
+            window.leave(last)
+            [last] = filter(has_turn, places)
+            places.remove(last)
+            order.append(last.transfer)
         assert order == sorted(transfers[1:], key=lambda each: each.urgency)
 
     simulate(site.run(run()))
@@ -230,14 +108,14 @@ def test_periodic_work_keeps_only_a_short_queue_and_urgent_work_passes_it(simula
     async def run():
         taken = []
         for _ in range(600):
-            taken += iter(lambda: window.try_enter(periodic), None)
+            taken += take_all(window, periodic)
             await asyncio.sleep(1 / messages_s)
-            taken.pop(0).leave(CHUNK)
-        taken += iter(lambda: window.try_enter(periodic), None)
+            window.leave(taken.pop(0), CHUNK)
+        taken += take_all(window, periodic)
         assert len(taken) == places
-        assert len(list(iter(lambda: window.try_enter(rescue), None))) == min(places, 16 if places > 12 else 24)
-        taken.pop().leave()
-        assert not window.try_enter(periodic)
+        assert len(take_all(window, rescue)) == min(places, 16 if places > 12 else 24)
+        window.leave(taken.pop())
+        assert not take_all(window, periodic)
 
     simulate(run())
 
@@ -251,16 +129,13 @@ def test_a_repeated_request_waits_for_all_others_while_the_first_may_only_be_in_
     )
 
     async def run():
-        busy = await here.enter(cheap)
+        busy = here.ask(cheap)
         if is_first_in_line:
-            await there.enter(cheap)
-        _, repeat, usual = map(
-            site.background.start, (there.enter(dear), here.enter(dear, Kind.REPEAT), here.enter(cheap))
-        )
-        await asyncio.sleep(0.01)
-        busy.leave()
-        await asyncio.sleep(0.01)
-        assert (usual.done(), repeat.done()) == (is_first_in_line, not is_first_in_line)
+            there.ask(cheap)
+        there.ask(dear)
+        repeat, usual = here.ask(dear, Kind.REPEAT), here.ask(cheap)
+        here.leave(busy)
+        assert (has_turn(usual), has_turn(repeat)) == (is_first_in_line, not is_first_in_line)
 
     simulate(site.run(run()))
 
@@ -301,7 +176,7 @@ def test_a_hung_writer_loses_its_places(simulate):
     async def hang():
         transfer = site.servers[0].line.write(Hold("hung"), Urgency.RESCUE, Priority(1.0, 1e9, 1000 * MB))
         for _ in range(100):
-            site.background.start(site.servers[0].window.enter(transfer))
+            site.servers[0].intake.ask(transfer)
 
     assert simulate(site.run(hang(), later(0.1, site.put("a", 1000, 1000))))["a"] < 10 + 10
 

@@ -113,9 +113,9 @@ async def test_a_server_that_never_answers_does_not_set_the_pace(site_of, server
 
 async def test_a_slow_server_gives_way_to_another(site_of):
     await (site := site_of(15)).offer(60)
-    for second in range(1, 6):
-        await site.pass_time(1, site.hosts[second < 5 :])
-    assert [len(host.requests) for host in site.hosts[:6]] == [0, 1, 1, 1, 1, 0]
+    for second in range(1, 11):
+        await site.pass_time(1, site.hosts[second % 5 > 0 :])
+    assert [len(host.requests) for host in site.hosts[:6]] == [1, 2, 2, 2, 2, 0]
 
 
 async def test_nothing_is_repeated_while_a_cut_waits_for_its_turn_at_every_server(site_of):
@@ -126,7 +126,8 @@ async def test_nothing_is_repeated_while_a_cut_waits_for_its_turn_at_every_serve
 
 async def test_a_prompt_server_gets_several_large_requests(site_of):
     await (site := site_of(1)).offer(40)
-    await site.pass_time(0.01, site.hosts)
+    for _ in range(2):  # the first two are single blocks
+        await site.pass_time(0.01, site.hosts)
     assert [len(chunks) for chunks, _ in site.hosts[0].requests] == [8, 8, 8]
 
 
@@ -153,8 +154,10 @@ async def test_a_block_fails_only_once_every_server_has_refused_it(site_of):
 
 
 async def test_a_server_without_room_for_a_large_request_is_offered_single_blocks(site_of):
-    await (site := site_of(1)).offer(9)
-    await site.pass_time(0.01, site.hosts)
+    await (site := site_of(1)).offer(10)
+    for _ in range(2):
+        await site.pass_time(0.01, site.hosts)
+    assert len(site.hosts[0].requests[0][0]) == 8
     site.hosts[0].answer(StoreError("no", "full"))
     for _ in range(9):
         await site.pass_time(0.01, site.hosts)

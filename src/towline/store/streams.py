@@ -29,6 +29,7 @@ _REQUEST_S, _REQUEST_SHARE = 1.0, 0.125
 _LEAST_BYTES = MAX_CHUNK_BYTES  # that it may carry all the same
 _TELLING_BYTES = 256 << 10  # a smaller request says little of a server's pace
 _PROMPT_DEPTH = 3  # requests at once, for a server that answers within that time and would idle between them
+_LEAST_DEPTH = 2
 _LEAST_SLOW_S = 0.5
 _LEAST_LATE_S, _TIMES_LATE = 1.0, 2
 _TIMES_SLOWER = 3
@@ -143,12 +144,9 @@ class Streams:
         return max(_REQUEST_S, _REQUEST_SHARE * (now_s() - self._began_s))
 
     def _depth(self, server: Server, width: int) -> int:
-        """A server gives a free place to the next in line that has a request waiting, so a cut keeps one waiting.
-
-        Not so with many slow servers, whose places it could take without being able to fill them.
-        """
+        """A server reads from the first in line that has a request there, so a cut keeps one more waiting."""
         is_prompt = (pace := self._paces.get(server)) and pace.took_s < self._request_s()
-        return _PROMPT_DEPTH if is_prompt or (pace and width <= _PROMPT_DEPTH) else 1
+        return _PROMPT_DEPTH if is_prompt or (pace and width <= _PROMPT_DEPTH) else _LEAST_DEPTH
 
     def _may_take(self, server: Server, block: _Block) -> bool:
         """While a block is stuck at a hung server, those that have refused it are tried again from time to time."""

@@ -40,7 +40,7 @@ MAX_HEADER_BYTES = 1 << 20
 MAX_LEADER_HEADER_BYTES = 64 << 20  # a coordinator lists every root
 STILL_WORKING_EVERY_S = 0.5
 _FRAME_BYTES = 1 << 20
-_NEAR_BUFFER_BYTES = 192 << 10
+NEAR_BUFFER_BYTES = 192 << 10  # which the kernel doubles
 _ON_LOOP_BYTES = 32 << 10  # less work than handing it to a thread
 _UNWATCHED_S = 0.05  # most requests are answered sooner than this, and need no watch on their caller
 _PACED_BURST_S = 0.002
@@ -51,6 +51,7 @@ _RECEIVED = struct.Struct("128xQ")  # tcpi_bytes_received
 T = TypeVar("T")
 Chunks = dict[Digest, Data]
 Take = Callable[[Chunks], None]
+Allowance = Callable[[int, float], int]  # how many of so many bytes may be read now. It may block for so long
 DiskState = Callable[[], tuple[float, float]]  # gives a reply's `lag_s` and `hung_s`
 _threads = ThreadPool(1024, "wire")  # made on demand; most only wait on a socket
 
@@ -80,7 +81,7 @@ class Exchange(Protocol):
     peer: Identity
     roster: Roster | None  # for the reply
 
-    async def read_chunks(self, header: Header) -> Chunks: ...
+    async def read_chunks(self, header: Header, allowance: Allowance | None = None) -> Chunks: ...
     async def while_working(self, work: Awaitable[T]) -> T: ...
     async def send_parts(self, reads: Sequence[Callable[[], Sequence[Data]]], bytes_s: float | None) -> None: ...
     async def reply(self, body: object, chunks: Sequence[Data] = (), bytes_s: float | None = None) -> None: ...
@@ -112,7 +113,7 @@ class Wire:
 
         Its whole request would otherwise fit in the buffer, and bypass the server's windows.
         """
-        self._sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _NEAR_BUFFER_BYTES)
+        self._sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, NEAR_BUFFER_BYTES)
 
     def received_bytes(self) -> int:
         """By the kernel's count, which includes a message that has begun to arrive. Always 0 but for TCP."""
@@ -221,11 +222,11 @@ class Wire:
     async def next_request(self, idle_s: float) -> Header:
         return self._read_header() if await self._await_header(idle_s) else await self._in_thread(self._read_header)
 
-    async def read_chunks(self, header: Header) -> Chunks:
-        """Of a request, with all its parts."""
+    async def read_chunks(self, header: Header, allowance: Allowance | None = None) -> Chunks:
+        """Of a request, with all its parts. The caller is kept waiting for as long as `allowance` is 0."""
 
-        def read(header: Header) -> Chunks:
-            chunks, sizes = self._read_chunks(header.sizes), header.sizes[:]
+        def read(header: Header, allowance: Allowance | None) -> Chunks:
+            chunks, sizes = self._read_chunks(header.sizes, allowance), header.sizes[:]
             while header.is_part:
                 sizes += (header := self._read_header()).sizes
                 if (
@@ -233,10 +234,12 @@ class Wire:
                     or len(sizes) > MAX_REQUEST_MESSAGES * MAX_CHUNKS
                 ):
                     raise ConnectionError(f"{self.peer} sent too much in one request")
-                chunks |= self._read_chunks(header.sizes)
+                chunks |= self._read_chunks(header.sizes, allowance)
             return chunks
 
-        return read(header) if self._have_arrived(header) else await self._in_thread(lambda: read(header))
+        if self._have_arrived(header):
+            return read(header, None)
+        return await self._in_thread(lambda: read(header, allowance))
 
     async def reply(self, body: object, chunks: Sequence[Data] = (), bytes_s: float | None = None) -> None:
         self._lag_s, self._hung_s = self._disk_state()
@@ -363,12 +366,15 @@ class Wire:
                 self._write(burst := frame[start : start + burst_bytes])
                 due_at = max(due_at, time.monotonic() - _CATCH_UP_S) + len(burst) / bytes_s
 
-    def _fill(self, view: memoryview) -> memoryview:
+    def _fill(self, view: memoryview, allowance: Allowance | None = None) -> memoryview:
         rest = view
         while rest:
-            if not (count := self._sock.recv_into(rest, 0, socket.MSG_WAITALL)):
+            if not (size_bytes := allowance(len(rest), self._speaks_every_s) if allowance else len(rest)):
+                self._write(self._framing.seal(b""))
+            elif count := self._sock.recv_into(rest, size_bytes, socket.MSG_WAITALL):
+                rest = rest[count:]
+            else:
                 raise ConnectionError(f"{self.peer} hung up")
-            rest = rest[count:]
         return view
 
     def _read_frame(self, limit_bytes: int) -> bytes:
@@ -392,13 +398,13 @@ class Wire:
             raise ConnectionError(f"{self.peer} sent too much in one message")
         return header
 
-    def _read_chunks(self, sizes: list[int]) -> Chunks:
+    def _read_chunks(self, sizes: list[int], allowance: Allowance | None = None) -> Chunks:
         data = borrow(sum(sizes))
         buffer = borrow(min(len(data), _FRAME_BYTES) + SEALED_OVERHEAD_BYTES)
         for at in range(0, len(data), _FRAME_BYTES):
             plain = data[at : at + _FRAME_BYTES]
             with Timed("receive"):
-                frame = self._fill(buffer[: len(plain) + SEALED_OVERHEAD_BYTES])
+                frame = self._fill(buffer[: len(plain) + SEALED_OVERHEAD_BYTES], allowance)
             with Timed("decrypt"):
                 self._framing.open_into(frame, plain)
         if len(sizes) == 1:

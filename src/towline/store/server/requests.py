@@ -83,24 +83,25 @@ from towline.store.server.directory import Additions, Directory
 from towline.store.server.fence import FOREIGN, SET_ASIDE, Fence, halt_id
 from towline.store.server.file_system_turns import FileSystemTurns
 from towline.store.server.inspection import TRUSTED_S
+from towline.store.server.intake import Intake
 from towline.store.server.left_reports import LeftReports
 from towline.store.server.line import Line, Transfer
 from towline.store.server.marking import Marker
 from towline.store.server.mirror import MirrorFile
 from towline.store.server.own_packs import OwnPacks
 from towline.store.server.pacing import Pacer
+from towline.store.server.places import Kind
 from towline.store.server.puts import Puts
 from towline.store.server.reader_chains import ReaderChains
 from towline.store.server.reconcile import reconcile, retry_unreadable
 from towline.store.server.roots import Roots
 from towline.store.server.sending import Sender, Sending
 from towline.store.server.shared_connection import AnsweringEnd, LargeReplies
-from towline.store.server.window import Kind, Window
+from towline.store.server.window import Window
 from towline.store.spent import Timed, note
 from towline.store.wire import MAX_HEADER_BYTES, MAX_LEADER_HEADER_BYTES, Chunks, Exchange, Header, Wire, decode
 
 _TRANSFERS_AT_ONCE = 32  # of each kind and for each site, so that one cannot starve or deadlock another
-_PUT_DELAY_S = 0.15
 _READERS: set[Role] = set(get_args(Role)) - {"gateway"}
 _WRITERS: set[Role] = {"user", "admin", "proxy", "coordinator", "store"}
 _ROLES: list[tuple[tuple[type, ...], set[Role]]] = [
@@ -148,7 +149,7 @@ class Requests:
         self._fence = Fence(store.index, fleet.network.authority_mark, _bucket_asker(store))
         self.mirror = MirrorFile(store.index)
         self._pacer = Pacer(fleet, self._site)
-        self._line = Line(fleet, lambda: self._windows[Put, self._site].bytes_s + self._file_system.bytes_s)
+        self._line = Line(fleet, lambda: self._intake.bytes_s + self._file_system.bytes_s)
         own_packs = OwnPacks(store, fleet.background)
         self._puts = Puts(store, own_packs)
         self._arrivals = Arrivals(fleet.network.deployment.timing.lease_s)
@@ -165,7 +166,7 @@ class Requests:
         self._new_disk_identity = secrets.token_hex(8)
         self._retrying: asyncio.Task[None] | None = None
         self._windows: dict[object, Window] = defaultdict(lambda: Window(_TRANSFERS_AT_ONCE))
-        self._windows[Put, self._site] = Window(_TRANSFERS_AT_ONCE, _PUT_DELAY_S)
+        self._intake = Intake(_TRANSFERS_AT_ONCE)
         self._large_replies = LargeReplies()
         self._left_reports = LeftReports(store.index, fleet.network.deployment.timing.patience_s)
         self._reads = {urgency: Transfer(urgency) for urgency in Urgency}
@@ -220,8 +221,7 @@ class Requests:
             await self._serve_request(wire, header, request)
 
     async def _serve_request(self, wire: Exchange, header: Header, request: Request) -> None:
-        async with self._turn(wire, request, sum(header.sizes)):
-            chunks = await wire.read_chunks(header)
+        async with self._turn(wire, request, header) as chunks:
             try:
                 answer = await wire.while_working(self._answer(wire.peer, request, chunks))
                 if isinstance(answer, Sending) and answer.parts:
@@ -243,36 +243,37 @@ class Requests:
             raise StoreError(f"{self._name} has a deployment.toml that lists no coordinator at {peer.site}")
 
     @contextlib.asynccontextmanager
-    async def _turn(self, wire: Exchange, request: Request, size_bytes: int) -> AsyncIterator[None]:
-        """Whatever moves chunks waits for a place, in the order of the site's line."""
+    async def _turn(self, wire: Exchange, request: Request, header: Header) -> AsyncIterator[Chunks]:
+        """Reads the request's chunks. Whatever moves chunks waits for a place, in the order of the site's line."""
         if not isinstance(request, Put | Get | GetThrough) or (isinstance(request, Get) and not request.digests):
-            yield
+            yield await wire.read_chunks(header)
             return
         urgency = Urgency.RESCUE if request.urgency is None else request.urgency
         if isinstance(request, Put):
             if self._store.medium.writes_hung_s:  # what it took in would stay in memory, even once the caller had gone
                 await wire.while_working(asyncio.ensure_future(self._store.medium.until_not_hung()))
             transfer = self._line.write(request.hold, urgency, request.priority)
-            kind = Kind.SMALL if size_bytes < BULK_BYTES else Kind.REPEAT if request.is_repeat else Kind.USUAL
+            is_small = sum(header.sizes) < BULK_BYTES and not header.is_part
+            kind = Kind.SMALL if is_small else Kind.REPEAT if request.is_repeat else Kind.USUAL
+            if wire.peer.site == self._site:
+                read = functools.partial(wire.read_chunks, header)
+                async with self._intake.receiving(transfer, kind, read, wire.while_working) as chunks:
+                    yield chunks
+                return
         else:
             transfer, kind = self._reads[urgency], Kind.USUAL
             uplink = self.sender.uplink
             if wire.peer.site != self._site and urgency >= Urgency.PERIODIC and uplink.must_wait(urgency):
                 await wire.while_working(asyncio.ensure_future(uplink.await_turn(urgency)))
         window = self._windows[type(request), wire.peer.site]
-        if not (place := window.try_enter(transfer, kind)):
-            entering = asyncio.ensure_future(window.enter(transfer, kind))
-            try:
-                place = await wire.while_working(entering)
-            except BaseException:
-                if entering.done() and not entering.cancelled():
-                    entering.result().leave()
-                raise
+        place = window.ask(transfer, kind)
         try:
-            yield
-            place.leave(size_bytes)
+            await place.await_turn(wire.while_working)
+            yield (chunks := await wire.read_chunks(header))
+            transfer.count(size_bytes := sum(map(len, chunks.values())))
+            window.leave(place, size_bytes)
         finally:
-            place.leave()
+            window.leave(place)
 
     async def _answer(self, peer: Identity, request: Request, chunks: Chunks) -> object:
         if isinstance(request, Deliver | MakeDurable | CheckRoot | BeginCollection | MarkRoots | CheckRoots | Sweep):

@@ -25,7 +25,7 @@ from towline.store.shared_connection import (
     encode,
     small_size,
 )
-from towline.store.wire import WIRE_VERSION, Chunks, DiskState, Exchange, Header, Wire
+from towline.store.wire import WIRE_VERSION, Allowance, Chunks, DiskState, Exchange, Header, Wire
 
 _MAX_ERROR_CHARACTERS = 100_000
 
@@ -87,7 +87,7 @@ class _Call:
         self.roster: Roster | None = None
         self.is_answered = False
 
-    async def read_chunks(self, header: Header) -> Chunks:
+    async def read_chunks(self, header: Header, allowance: Allowance | None = None) -> Chunks:
         return {digest_of(chunk): chunk for chunk in self._note.chunks}
 
     async def while_working(self, work: Awaitable[T]) -> T:

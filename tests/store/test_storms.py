@@ -1,0 +1,86 @@
+"""All of a site's jobs get notice at once, and its servers have time for only some. The hardware is simulated."""
+
+import asyncio
+import random
+
+import pytest
+
+from tests.store.hardware import MB, Site, later, simulation  # noqa: F401
+from towline.protocol.store import Hold
+from towline.protocol.transfers import Priority, Urgency
+
+NOTICE_S, CALM_S = 18, 2
+
+
+@pytest.fixture(autouse=True)
+def no_repeats():
+    """Here they are wanted."""
+
+
+def saved(simulate, site, jobs, *others, mb=72, node_mb_s=1000):
+    """Their cuts are worth about the same, and a periodic one is under way."""
+    draw = random.Random(0)
+    cuts = [
+        later(CALM_S + draw.random() / 4, site.cut(str(at), mb, node_mb_s, worth_s=draw.uniform(440, 450), due_in_s=18))
+        for at in range(jobs)
+    ]
+    ended_s = simulate(site.run(site.cut("periodic", mb, node_mb_s, urgency=Urgency.PERIODIC), *cuts, *others))
+    return sum(ended_s[str(at)] < CALM_S + NOTICE_S for at in range(jobs))
+
+
+@pytest.mark.parametrize(("servers", "least"), [(1, 4), (2, 4), (3, 4), (4, 4), (6, 3)])
+def test_slow_servers_save_the_cuts_that_fit(simulate, servers, least):
+    """4.5 fit. Of six servers a node uses four, so the last cut cannot have them all."""
+    assert saved(simulate, Site(servers, 18 / servers), 6) >= least
+
+
+def test_slow_commits_do_not_leave_the_cards_idle(simulate):
+    site = Site(3, 6)
+    for server in site.servers:
+        server.commit_s = 0.4
+    assert saved(simulate, site, 6) == 4
+
+
+def test_the_order_holds_where_the_disks_are_the_limit(simulate):
+    site = Site(3, 1000)
+    for server in site.servers:
+        server.disk.mb_s = 6.5
+    assert saved(simulate, site, 6) == 4
+
+
+def test_a_server_that_dies_costs_only_its_share(simulate):
+    site = Site(3, 8)
+
+    async def kill():
+        site.servers[0].is_dead = True
+
+    assert saved(simulate, site, 6, later(CALM_S + 3, kill())) == 4  # 4.3 fit
+
+
+def test_a_slow_server_holds_no_cut_up(simulate):
+    site = Site(3, 8)
+    site.servers[0].card.mb_s = 1.6
+    assert saved(simulate, site, 6) >= 3  # 4.4 fit, and 4.0 without it
+
+
+def test_slow_writers_are_soon_served_together(simulate):
+    assert saved(simulate, Site(1, 100), 30, mb=100, node_mb_s=10) >= 8  # ten at a time, for 10 s each
+
+
+def test_all_parts_of_a_request_count_as_progress(simulate):
+    site = Site(1, 100)
+    simulate(site.run(site.cut("a", 400)))
+    assert site.servers[0].line.write(Hold("a"), Urgency.RESCUE, Priority()).done_bytes == 400 * MB
+
+
+def test_few_bodies_are_read_ahead_of_a_disk_that_hangs(simulate):
+    site = Site(1, 1000)
+    site.servers[0].commit_s = 500
+
+    async def look():
+        cuts = [site.background.start(site.cut(str(at), 400, worth_s=at)) for at in range(50)]
+        await asyncio.sleep(30)
+        read = (site.servers[0].line.write(Hold(str(at)), Urgency.RESCUE, Priority()) for at in range(len(cuts)))
+        assert sum(each.done_bytes for each in read) < 600 * MB
+
+    simulate(site.run(look()))
