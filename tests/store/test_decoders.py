@@ -1,9 +1,11 @@
 import asyncio
 import contextlib
 import os
+import itertools
 import random
 import socket
 import time
+from unittest import mock
 
 import msgspec
 import pytest
@@ -103,6 +105,20 @@ async def test_parts_that_a_slow_disk_holds_up_do_not_make_the_caller_give_up():
         await server.reply(None)
         await call
         assert sorted(map(bytes, found.values())) == [b"early", b"late"]
+
+
+async def test_a_paused_body_arrives_whole_and_its_caller_is_kept_waiting():
+    chunks, asked = [random.Random(at).randbytes(MAX_CHUNK_BYTES) for at in range(2)], itertools.count()
+
+    def allowance(wanted_bytes, limit_s):
+        return 0 if 3 <= next(asked) < 8 else min(wanted_bytes, 100_000)
+
+    with wires(silence_s=120.0) as (caller, server), mock.patch.object(server, "_write", wraps=server._write) as write:
+        call = asyncio.create_task(caller.call("put", chunks, print))
+        assert await server.read_chunks(await server.next_request(120), allowance) == {digest_of(c): c for c in chunks}
+        assert write.call_count == 5
+        await server.reply(None)
+        await call
 
 
 async def test_chunks_of_any_sizes_arrive_whole():
