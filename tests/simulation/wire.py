@@ -30,6 +30,8 @@ class Wire:
     def keep_senders_back(self) -> None:
         pass
 
+    yield_on_loss = keep_senders_back
+
     def received_bytes(self) -> int:
         return 0
 

@@ -22,7 +22,6 @@ from towline.host.clock import now_s
 from towline.host.tasks import Tasks
 from towline.net.link import Link
 from towline.net.network import DIAL_LIMIT_S, Network
-from towline.net.sockets import favour_bursts
 from towline.protocol.base import Digest, Endpoint, Message
 from towline.protocol.datasets import ReadDataset
 from towline.protocol.delivery import ReadInPlace
@@ -245,10 +244,10 @@ class Server:
         return await self._network.dial(self.endpoint, role="store", timeout_s=limit_s, bulk=bulk, is_shared=is_shared)
 
     async def _dial(self, bulk: Bulk = _UNHINDERED) -> Wire:
-        link = await self._link(bulk if self._copies_cross_link else None)
+        wire = Wire(await self._link(bulk if self._copies_cross_link else None), MAX_LEADER_HEADER_BYTES)
         if (self._network.identity.role, self._network.identity.site) == ("proxy", self.site):
-            favour_bursts(link.sock)  # BBR overruns the queue before a slow server, and some streams then stall
-        return Wire(link, MAX_LEADER_HEADER_BYTES)
+            wire.yield_on_loss()
+        return wire
 
     async def _dial_shared(self) -> SharedConnection:
         return SharedConnection(await self._link(None, is_shared=True), self._hear)

@@ -26,6 +26,7 @@ from towline.host.threads import ThreadPool
 from towline.net.channel import decoder_of
 from towline.net.frames import LENGTH_BYTES, SEALED_OVERHEAD_BYTES, SealedFrames
 from towline.net.link import Link
+from towline.net.sockets import favour_bursts
 from towline.protocol.base import Digest
 from towline.protocol.identity import Identity
 from towline.protocol.store import Roster
@@ -114,6 +115,10 @@ class Wire:
         Its whole request would otherwise fit in the buffer, and bypass the server's windows.
         """
         self._sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, NEAR_BUFFER_BYTES)
+
+    def yield_on_loss(self) -> None:
+        """For a nearby server. BBR would overrun the queue before a slow card, and some streams would then stall."""
+        favour_bursts(self._sock)
 
     def received_bytes(self) -> int:
         """By the kernel's count, which includes a message that has begun to arrive. Always 0 but for TCP."""
