@@ -100,3 +100,25 @@ def test_work_at_a_returning_site_is_waited_for_until_its_store_has_had_time_to_
     scene.until(lambda: scene.record(job).outcome == "completed")
     from_the_start = sum(each.resumed_from is None for each in scene.record(job).incarnations)
     assert from_the_start == 1 + (store_after_s > TIMING.patience_s)
+
+
+@pytest.mark.parametrize(("compute", "holders"), [("ab", "abc"), ("abc", "bc")])
+def test_a_paused_jobs_checkpoint_is_copied_meanwhile_if_it_cannot_restart_where_that_is(compute, holders):
+    scene = Scene("abc", compute=compute)
+    others = compute.replace("b", "")
+    for site in others:
+        scene.ask(api.Drain(site=site, draining=True))
+    scene.faults.strike("storage_down", "a", 40)
+    job = scene.submit(steps=150, checkpoint_every_s=1000)
+    scene.until(lambda: scene.record(job).incarnation and scene.record(job).ranks == "running")
+    scene.ask(api.Steer(action="checkpoint", ids=[job]))
+    scene.until_checkpoints(job, 1)
+    root = scene.record(job).kept[-1].root
+    scene.wait(45)
+    for site in others:
+        scene.ask(api.Drain(site=site, draining=False))
+    scene.faults.strike("site_cut_off", "b", 300)
+    scene.wait(TIMING.patience_s - 1)
+    assert len(scene.record(job).incarnations) == 1
+    assert "".join(site for site in "abc" if scene.stores.is_whole(root, site)) == holders
+    scene.until(lambda: scene.record(job).outcome == "completed", limit_s=900)

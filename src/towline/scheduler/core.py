@@ -18,6 +18,7 @@ from towline.scheduler import (
     queue,
     sharing,
     sick,
+    standbys,
 )
 from towline.scheduler.event_handlers import EventHandlers
 from towline.scheduler.events import Event, JobSubmitted
@@ -219,6 +220,10 @@ class Scheduler:
         """The run time that the job's newest checkpoint holds."""
         known = self.state.jobs.get(job)
         return known.cuts.saved_s if known else 0.0
+
+    def standbys(self) -> dict[JobId, str]:
+        """The sites that should be given these jobs' newest checkpoints. StandbyFilled says when one has been."""
+        return {job.id: site.name for job, site in standbys.to_fill(self.state).items()}
 
     def cut_progress_s(self, job: JobId, cut: int) -> float | None:
         """The run time that a stored cut holds, for CutFound after a failover."""

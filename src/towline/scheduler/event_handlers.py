@@ -190,6 +190,8 @@ class EventHandlers:
                 self._transfers.copy_failed(job, event.cut)
             case events.CutCommitted():
                 self._transfers.committed(job, event)
+            case events.StandbyFilled() if (site := state.sites[event.site]) not in job.cuts.checkpoint_sites:
+                job.cuts.checkpoint_sites = [*job.cuts.checkpoint_sites, site]
             case events.CutFailed():
                 self._transfers.failed(job, event)
 

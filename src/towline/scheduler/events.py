@@ -198,6 +198,13 @@ class TransferProgressed(Record):
     is_served: bool = True  # False: it waits for its turn, so its rate says nothing of the hardware
 
 
+class StandbyFilled(Record):
+    """This site now holds the job's newest checkpoint too."""
+
+    job: JobId
+    site: str
+
+
 class CopyFailed(Record):
     """The copy is stuck, and has been called off. The cut is still stored, and CopyCut may ask for it again."""
 
@@ -276,6 +283,7 @@ Event = (
     | CutFound
     | CutCommitted
     | TransferProgressed
+    | StandbyFilled
     | CopyFailed
     | CutFailed
     | PilotChanged

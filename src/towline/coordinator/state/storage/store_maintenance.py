@@ -19,7 +19,7 @@ from towline.coordinator.state.turns import take_first
 from towline.protocol.base import Digest
 from towline.protocol.store import Collected, DiskAge, Usage
 from towline.protocol.transfers import Urgency
-from towline.scheduler.events import StorageChanged
+from towline.scheduler.events import StandbyFilled, StorageChanged
 from towline.store.api import StoreError
 
 _MOST_NAMED = 5  # jobs, in a notice
@@ -371,6 +371,18 @@ class StoreMaintenance:
         if now_s >= self._survey_at_s:
             self._survey_at_s = now_s + timing.lease_s
             self._survey()
+        self._fill_standbys()
+
+    def _fill_standbys(self) -> None:
+        """A job that waits for a silent site can then restart elsewhere as soon as that is given up."""
+        context, replication = self._context, self._replication
+        for name, site in context.scheduler.standbys().items():
+            if not ((job := context.tables.jobs.at_hand(name)) and job.kept):
+                continue
+            if site in replication.holders(root := job.kept[-1].root):
+                context.tell(StandbyFilled(job=name, site=site))
+            elif root not in self._repairs and len(self._repairs) < MAX_REPAIRS and not replication.is_lost(root):
+                self._begin_repair(root, Urgency.REPAIR, site)
 
     def _survey(self) -> None:
         """Starts repairs of the roots that have too few copies, and ends those of roots that nobody needs."""
@@ -430,9 +442,10 @@ class StoreMaintenance:
         removed = (root for side in self._context.tables.removed_side_jobs.values() for root in side.roots)
         return dict.fromkeys([*begun, *index.fresh_inputs, *ended, *removed])
 
-    def _begin_repair(self, root: Digest, urgency: Urgency) -> None:
+    def _begin_repair(self, root: Digest, urgency: Urgency, standby: str | None = None) -> None:
         sources = self._replication.stored(root).sites
         prefer = [*sources, *self._replication.holders(root)]  # a site with one new disk still has most of it
+        prefer = [standby, *prefer] if standby else prefer
         self._repairs[root] = self._replication.begin(
             root, sources, prefer, self._note_change, urgency=urgency, is_repair=True
         )
