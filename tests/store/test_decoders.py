@@ -1,7 +1,7 @@
 import asyncio
 import contextlib
-import os
 import itertools
+import os
 import random
 import socket
 import time
