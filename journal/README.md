@@ -56,6 +56,7 @@ Each file records one decision: the problem, the options that were tried with th
 - [A site in one command](adding-sites.md)
 - [Getting a credential to a cloud worker](cloud-credential.md)
 - [Launching a gang of EC2 workers](ec2-gangs.md)
+- [The limits of a host: processes, open files and neighbours](limits-of-a-host.md)
 - [Heavy gangs](heavy-gangs.md)
 - [A queue of 100,000 jobs](long-queues.md)
 - [Moving at boundaries](moving-at-boundaries.md)
