@@ -1,7 +1,6 @@
 import json
 import os
 import resource
-import sqlite3
 import tempfile
 import time
 from pathlib import Path
@@ -22,6 +21,7 @@ from towline.protocol.deployment import StoreConfig
 from towline.protocol.identity import Identity
 from towline.protocol.providers import CommandConfig, LocalConfig, SlurmConfig
 from towline.protocol.site import SaveWork
+from towline.store.server import index
 
 
 def verdicts(findings):
@@ -79,15 +79,15 @@ def test_it_warns_if_the_host_has_no_room_for_the_sites_nodes(describe, monkeypa
     assert {each.check for each in found} & {"neighbours", "open files"} == lacking
 
 
-def test_it_fails_a_stores_path_that_has_no_shared_mappings(describe, monkeypatch):
-    connect = sqlite3.connect
+def test_it_fails_a_stores_path_in_which_no_index_can_be_kept(describe, monkeypatch):
+    connect = index.connect
 
-    def without_shared_memory(path):
-        Path(f"{path}-shm").mkdir()
+    def without_a_log(path):
+        Path(f"{path}-wal").mkdir()
         return connect(path)
 
     home = describe(LocalConfig())
-    monkeypatch.setattr(sqlite3, "connect", without_shared_memory)
+    monkeypatch.setattr(index, "connect", without_a_log)
     verdict, text = verdicts(check_host(home, ["here"]))["here", "disk of store-here-0"]
     assert verdict == "fail" and text.startswith("no index can be kept")
 

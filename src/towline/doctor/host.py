@@ -25,6 +25,7 @@ from towline.protocol.providers import Ec2Config, PbsConfig, SlurmConfig
 from towline.site.providers import open_provider
 from towline.site.providers.base import QueueError
 from towline.site.providers.slurm import SlurmProvider
+from towline.store.server import index
 
 _TEST_WRITE_BYTES = 16 << 20
 _LITTLE_SPACE_BYTES = 10 << 30
@@ -98,10 +99,10 @@ def _check_room_for_nodes(site: str, nodes: int) -> Iterator[Finding]:
 
 
 def _try_index_in(directory: Path) -> None:
-    """A store's index needs locks and a shared mapping, which some network file systems lack."""
+    """A store's index needs locks, which some network file systems lack."""
     with (
         tempfile.TemporaryDirectory(dir=directory) as folder,
-        contextlib.closing(sqlite3.connect(Path(folder, "trial"))) as database,
+        contextlib.closing(index.connect(Path(folder, "trial"))) as database,
     ):
         database.executescript("PRAGMA journal_mode = WAL; CREATE TABLE trial (value)")
 
@@ -130,7 +131,7 @@ def _check_disk(site: str, daemon: str, path: Path, *, has_index: bool = False) 
         if has_index:
             _try_index_in(directory)
     except sqlite3.Error as error:
-        remedy = "choose a `path` on a file system with locks and shared mappings, such as Lustre with `-o flock`"
+        remedy = "choose a `path` on a file system with locks, such as Lustre with `-o flock`"
         return Finding(site, check, "fail", f"no index can be kept in {directory}: {error}", remedy)
     except OSError as error:
         return Finding(site, check, "fail", f"cannot write in {directory}: {error.strerror}", "choose another `path`")
