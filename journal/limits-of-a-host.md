@@ -23,4 +23,11 @@ Each step then ran exactly once. The pause is still 4 ms a process, and the prox
 ## The login host
 
 `doctor` compares `node_limit` with the hard limit on open files, at the agent's two for each node, and with Linux's table of neighbours. Both are warnings, since a site seldom holds all its nodes, and they may lie behind a router.
-It also makes a small SQLite file with a write-ahead log in a store's `path`, and fails if that cannot be done. The index still needs that shared mapping: the coordinator avoids it by locking its file for one connection, but the index has several.
+It also makes a small index in a store's `path`, and fails if that cannot be done. The review suspected that SQLite's log needs shared memory there, and my first check tried just that. It would have failed sound paths:
+the stores open their files as `unix-excl`, which needs only a lock.
+
+## A full node
+
+With 20 ranks a proxy held 185 descriptors at its peak. For each rank it has two output pipes, a second reading end of each to ask whether a writer is left, a listener for raw calls, a buffer, and during a cut a socket.
+192 ranks therefore still do not start under a hard limit of 1,024. The failure now names `ulimit -n` and the remedy, but comes only after three tries.
+The second reading ends could go, if the owner of the pipes answered that question. They also keep a writer from getting `SIGPIPE` once the proxy has closed its own end, so that change needs tests of its own.

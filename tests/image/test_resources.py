@@ -1,5 +1,6 @@
 """What a process may hold at a cut comes back whole; anything else is refused with its cause."""
 
+import errno
 import fcntl
 import os
 import resource
@@ -14,6 +15,7 @@ import pytest
 from tests.image.node import build
 from towline.pilot.contracts import CannotCut
 from towline.pilot.image import address_space, capture, parking, records, refusals, sockets
+from towline.pilot.image.limits import naming_the_limit
 from towline.pilot.image.records import CannotRestore
 from towline.protocol.settings import SETTINGS_FILE, SETTINGS_VERSION, ProcessSettings
 
@@ -658,3 +660,9 @@ async def test_a_log_that_an_earlier_stay_has_left_on_the_node_is_brought_up_to_
     job.go_on()
     await job.output()
     assert log.read_text() == then
+
+
+def test_running_out_of_open_files_is_told_with_the_limit_and_other_errors_as_they_are():
+    most = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+    assert f"`ulimit -n` of {most} is too low" in naming_the_limit(OSError(errno.EMFILE, "Too many open files"))
+    assert naming_the_limit(OSError(errno.EIO, "no")) == "[Errno 5] no"

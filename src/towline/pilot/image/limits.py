@@ -1,5 +1,6 @@
 """A process's resource limits, at its start and over a move."""
 
+import errno
 import resource
 from collections.abc import Mapping
 
@@ -47,6 +48,17 @@ def check_node_allows(soft_limits: Mapping[int, int]) -> None:
             f"the node's hard limit is `{command}`, and the job's limit is higher. If that is enough, submit it after "
             f"`{command}`. If not, keep it to other sites with --site"
         )
+
+
+def naming_the_limit(error: BaseException) -> str:
+    """An error of the proxy in words, with the remedy if it has run out of open files."""
+    if not (isinstance(error, OSError) and error.errno == errno.EMFILE):
+        return str(error) or repr(error)
+    most = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+    return (
+        f"the node's `ulimit -n` of {most} is too low, since Towline needs about 7 open files for each rank, and one"
+        " for each further process. Raise the hard limit, or lower `slots_per_node`"
+    )
 
 
 def read_limits(pid: int) -> tuple[dict[int, int], dict[int, int]]:

@@ -9,6 +9,7 @@ from typing import Any
 
 from towline.host.tasks import cancel_all, together
 from towline.pilot.contracts import CannotCut, Frozen, Part, Summarised
+from towline.pilot.image.limits import naming_the_limit
 from towline.pilot.node.output import Output
 from towline.pilot.node.prefetch import Announcer
 from towline.pilot.node.rank_processes import RankProcesses
@@ -201,7 +202,7 @@ class NodeCuts:
             self.on_error()
             if isinstance(error, StoreError):
                 raise Refusal(str(error), gang.NO_ROOM if error.code == "full" else gang.STORE_FAILED) from None
-            raise Refusal(str(error), gang.PASSING) from None
+            raise Refusal(naming_the_limit(error), gang.PASSING) from None
 
     async def _start(self, step: gang.CutStep) -> asyncio.Task[Any] | None:
         async with self._changing:

@@ -16,6 +16,7 @@ from towline.host.tasks import Tasks, Wakeup, together
 from towline.pilot.contracts import NodeContext, Part
 from towline.pilot.fabric.network.directory import incarnation_id
 from towline.pilot.fabric.part import Fabric
+from towline.pilot.image.limits import naming_the_limit
 from towline.pilot.image.records import LacksFile, NodeIsBusy
 from towline.pilot.node.arrivals import Arrivals, ReaderOfArrivals
 from towline.pilot.node.branch import Branch
@@ -226,7 +227,7 @@ class NodeIncarnation:
             self.break_off(str(error), FileLacking)
         elif not self._broken:
             log.error("the incarnation cannot go on", exc_info=error, extra=self.facts)
-            self._break_here(str(error) or repr(error))
+            self._break_here(naming_the_limit(error))
 
     def _note(self, text: str) -> None:
         if text not in self._notes and len(self._notes) < _MOST_NOTES:
