@@ -62,7 +62,7 @@ def test_names_that_a_job_was_not_after_fail_nothing(jobs):
     assert jobs.outcome(jobs.let_end(reader)) == ("COMPLETED", "")
 
 
-@pytest.mark.parametrize(("others", "state"), [("8.a y.a 0.a", "COMPLETED"), ("7.b", "FAILED")])
+@pytest.mark.parametrize(("others", "state"), [("08.a y.a 0.a", "COMPLETED"), ("7.b", "FAILED")])
 def test_members_tell_their_files_apart_by_an_argument_a_variable_or_their_ids(jobs, others, state):
     jobs.sh("touch m1/7.a m1/x.a")
     uses = "touch m1/$SLURM_JOB_ID.a; cat m1/$1.* m1/$RUN.* m1/$SLURM_JOB_ID.*"
