@@ -8,7 +8,6 @@ The checker now excuses missing files only if a cancel came before the job read 
 after a slow end. That is looser than before. The record that failed passes with it.
 
 A model that wrote none of this read the first version, and found that it also excused a file with wrong bytes. Now only an absent file is excused, or the first version of one that the program changes later.
-The record has nothing to compare such a first version with, apart from its size. That narrowing has had no further reader.
+The record has nothing to compare such a first version with, apart from its size. [A further reader](second-reading-since-1f2d0dd5.md) has passed that.
 
-**A lead that was not followed.** In the same record, one round of that delivery logged "no site has a whole copy" of a chunk while the job ran, and the next round went on. Nothing was missing from the output.
-It may be a round that read a checkpoint which had just been collected, or a search that said `lost` too early.
+In the same record, one round logged "no site has a whole copy" while the job ran. Its checkpoint had been replaced and collected meanwhile: see [the later check](../proof-since-1f2d0dd5.md).

@@ -27,6 +27,13 @@ from towline.store.tree import File, Tree, put_tree, read_tree
 _OUTPUTS_AT_ONCE = 4
 
 
+def problem_of(error: StoreError | Refusal, *, is_of_output: bool) -> str:
+    """No checkpoint is kept for the sake of a round, so a slow round may find its own collected. That is no loss."""
+    if error.code == "lost" and not is_of_output:
+        return f"the checkpoint that was being read has gone, as when newer ones replace it; it tries again ({error})"
+    return str(error)
+
+
 class Delivering:
     def __init__(self, network: Network, admin: StoreAdmin, driver: Driver) -> None:
         self._network, self._admin, self._driver = network, admin, driver
@@ -52,7 +59,7 @@ class Delivering:
                 await self._driver.replicated()  # what reaches the user must still count if this disk is lost
                 return await self._admin.deliver(one)
             except (StoreError, Refusal) as error:
-                return Delivered(problem=str(error))
+                return Delivered(problem=problem_of(error, is_of_output=one.is_of_output))
 
         results = await together(map(deliver, order.rounds))
         self._report(lambda state: state.deliveries.delivered(order.job, order.ticket, results))
