@@ -148,6 +148,24 @@ def test_a_job_completes_while_its_destination_cannot_be_cleared_up_and_that_is_
     assert (scene.status(job).reason, scene.status(job).snapshot) == (shown.reason, shown.snapshot)
 
 
+@pytest.mark.parametrize("new_leader", [False, True])
+def test_a_delivery_that_a_cancel_has_given_up_is_still_cleared_up(scene, new_leader):
+    scene.problem = "it is down"
+    job = scene.submit(steps=5)
+    scene.until(lambda: scene.record(job).outcome)
+    scene.users[0].cancel(job), scene.until_shown(job, "completed")
+    shown = scene.status(job)
+    scene.rounds.clear()
+    if new_leader:
+        scene.elect(force=True)
+    scene.wait(60)
+    scene.problem, tries = None, len(scene.rounds)
+    scene.wait(100)
+    assert [each.closes for each in scene.rounds] == [True] * (tries + 1)
+    assert "it is down" in shown.reason
+    assert (scene.status(job).reason, scene.status(job).snapshot) == (shown.reason, shown.snapshot)
+
+
 def test_a_delivery_gives_way_to_later_jobs_once_they_may_have_started(scene):
     scene.problem = "it is full"
     scene.until_checkpoints(job := scene.submit(steps=500), 1)

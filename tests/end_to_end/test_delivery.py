@@ -278,6 +278,7 @@ def test_a_job_is_not_shown_complete_while_a_file_of_the_users_is_in_the_way(lab
     moved_away, given_up = client.wait(ids, 60)
     assert (moved_away.state, moved_away.reason, (tmp_path / "1/a").read_text()) == ("completed", None, "job\n")
     assert given_up.state == "completed" and "not all of its files have been delivered" in given_up.reason
+    wait_until(lambda: not list(tmp_path.glob("2/.towline-delivery/*/drafts")), what="the clearing up")
     assert b"".join(client.cat(ids[1], "a")) == b"job\n" and (tmp_path / "2/a").read_text() == "mine"
 
 

@@ -7,7 +7,8 @@ that has been tried. For a completed job, two steps lie between:
 2. The destinations shorten their lists, and delete the replaced data that nothing names any more.
 
 Both only save room, so the job waits for each for at most `patience_s`. The first is then given up, since an output
-that has been shown never changes. The second goes on. Every step may be repeated, as it is by a new leader.
+that has been shown never changes. The second goes on, as it does if a cancel has given the delivery up. Every step may
+be repeated, as it is by a new leader.
 
 A destination destroys a version only if no root can name it. Each round lists the job's own roots. Its addresses reach
 others only when it lends a checkpoint or ends, and each round counts those times, so that the destination can seal what
@@ -84,7 +85,7 @@ class Deliveries:
         """Whether an ended job has anything left to deliver."""
         spec, record = self._context.tables.specs[job.id], job.delivery
         if not spec.deliveries or not job.outcome or record.stage == "given up":
-            return False
+            return record.awaits_clearing
         is_behind = job.outcome != "completed" and (record.problem is not None or record.root != _newest_root(job))
         return job.awaits_delivery(spec) or is_behind or record.awaits_clearing
 

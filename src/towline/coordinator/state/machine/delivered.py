@@ -22,7 +22,9 @@ def show_end(change: Change, event: events.DeliveryOver) -> None:
     job = change.job
     if not (job.awaits_delivery(change.spec) or job.delivery.awaits_clearing):
         return change.ignore()
-    job.delivery = replace(job.delivery, stage="shown", awaits_clearing=event.awaits_clearing)
+    if job.delivery.stage != "given up":
+        job.delivery = replace(job.delivery, stage="shown")
+    job.delivery = replace(job.delivery, awaits_clearing=event.awaits_clearing)
 
 
 def give_up(change: Change, _: events.DeliveryGivenUp) -> None:
@@ -30,7 +32,7 @@ def give_up(change: Change, _: events.DeliveryGivenUp) -> None:
     job, record = change.job, change.job.delivery
     has_failed = job.outcome and record.problem and (job.outcome != "completed" or record.root == job.output)
     if has_failed and record.stage != "given up":
-        job.delivery = replace(record, stage="given up")
+        job.delivery = replace(record, stage="given up", awaits_clearing=job.outcome == "completed")
         change.narrate("not delivered", "the delivery has been given up")
     elif change.spec.deliveries and record.stage == "open" and not record.is_cancelled:
         job.delivery = replace(record, is_cancelled=True)
