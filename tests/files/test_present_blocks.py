@@ -17,14 +17,15 @@ def fetches(monkeypatch):
     return asked
 
 
-async def test_reads_in_several_places_ask_once_for_each(job, fetches):
+async def test_reads_in_several_places_ask_only_the_first_time(job, fetches):
     (job.inputs / "f").write_bytes(data := random.Random(0).randbytes(40 * MIB))
     processes = [*await job.start(1), await job.process(0)]
     places = [MIB, 16 * MIB - 50, 32 * MIB]
-    for process in 3 * processes:
+    for turn, process in enumerate(3 * processes):
+        fetches.clear()
         read = await process("[os.pread(os.open('f', 0), 100, at) for at in places]", places=places)
         assert read == [data[at : at + 100] for at in places]
-    assert len(fetches) == len(places)
+        assert bool(fetches) == (turn == 0)
 
 
 @pytest.mark.parametrize("seed", range(2))
