@@ -177,7 +177,7 @@ async def test_a_worker_is_taken_to_run_until_it_is_an_orphan_unless_its_agent_h
 
 
 async def test_a_worker_that_loses_its_agent_after_the_handover_ends_itself(cloud, describe):
-    provider = open_provider(describe(cloud.config(), orphan_s=5), "here")
+    provider = open_provider(describe(cloud.config(), orphan_s=25), "here")  # which also limits the handover
     await provider.submit(PilotRequest(id="p", nodes=1))
     cloud.boot_new()
     await provider.poll()
