@@ -4,6 +4,7 @@ import asyncio
 import random
 import sys
 
+import psutil
 import pytest
 
 from tests.support.mesh import Mesh, spec_of, until
@@ -180,3 +181,10 @@ async def test_the_profile_counts_traffic_by_pair(tmp_path):
     assert set(sorted(weights, key=weights.get)[-2:]) == {(0, 3), (1, 0)}  # each waits for the rank before it
     assert min(weights[0, 1], weights[1, 2]) >= 5e6
     assert 50 <= traffic.exchanges <= 53
+
+
+async def test_a_router_that_is_slow_to_end_leaves_no_process_behind(tmp_path, programs, stop):
+    async with Mesh(tmp_path, spec_of(4, programs / "chatter", env=stop), TWO_SITES) as mesh:
+        await mesh.rounds(1)
+        (router := psutil.Process(mesh.fabrics[1]._routing._process.pid)).suspend()
+    assert not router.is_running()

@@ -11,11 +11,13 @@ from tests.image.node import build
 
 
 async def move_until_it_ends(job, gap_s=0.05):
+    """Each move makes a file, `moved1` and so on. A program waits for those, or it might end before it was moved."""
     moves = 0
     while job.processes.pids():
         await asyncio.sleep(gap_s)
         await job.move(run_on_s=gap_s / 2, stay_parked=moves % 3 == 2)
         moves += 1
+        job.go_on(f"moved{moves}")
     return moves
 
 
@@ -32,6 +34,7 @@ async def test_fortran_with_openmp_open_files_and_stdin(job, tmp_path):
     program = build("diffuse.f90", job.inputs, "-fopenmp", "-no-pie")
     (job.inputs / "weights").write_text("".join(f"{0.001 * n:<300}\n" for n in range(60)))
     job.env, job.stdin = {"OMP_NUM_THREADS": "3"}, "weights"
+    (tmp_path / "moved3").touch()
     with open(job.inputs / "weights") as stdin:
         expected = subprocess.run(program, stdin=stdin, cwd=tmp_path, env=job.env, capture_output=True, text=True)
     await job.start(program.name)
@@ -73,6 +76,7 @@ waiter.start()
 for step in range(40):
     a = np.tanh(a @ a.T / 300)
     time.sleep(0.02)
+    while step == 35 and not os.path.exists("moved3"): time.sleep(0.02)
 wake.set()
 waiter.join()
 import decimal, sqlite3, numpy.fft
@@ -83,6 +87,7 @@ print(hashlib.sha256(numpy.fft.fft(a).tobytes()).hexdigest(), decimal.Decimal(1)
 async def test_numpy_with_threads_and_late_imports(job):
     job.env = {"OMP_NUM_THREADS": "2"}
     await job.start(sys.executable, "-c", NUMPY)
+    job.go_on("moved3")
     expected = await job.output()
     await job.start(sys.executable, "-c", NUMPY)
     assert await move_until_it_ends(job, 0.15) >= 3
@@ -98,6 +103,7 @@ for n in 1 2 3 4 5 6 7 8; do
     echo "round $n: $(seq 1 $((n * 20000)) | (sleep 0.03; sort -r) | cksum)" | tee -a rounds
     wait $!
     (sleep 0.01; exit $n) || echo "status $?" >&3
+    until [ -e moved$n ]; do sleep 0.01; done
 done
 sleep 100 & sleeper=$!
 (exit 7) & early=$!
@@ -120,6 +126,8 @@ async def test_no_step_of_a_script_is_dropped_or_repeated(job, shell):
     (job.inputs / "run.sh").write_text(f"#!/bin/{shell}\n{SCRIPT}")
     (job.inputs / "run.sh").chmod(0o755)
     await job.start("run.sh")
+    for move in range(1, 9):
+        job.go_on(f"moved{move}")
     expected = await job.output(), (job.work / "steps").read_text(), (job.work / "rounds").read_text()
     assert "killed 143\nearly 7\ntrapped\nhere 10" in expected[0]
     await job.start("run.sh")

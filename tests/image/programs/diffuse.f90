@@ -18,6 +18,7 @@ program diffuse
     write (10, *) step, sum(a)
     print *, step, a(n/2)
     call execute_command_line('sleep 0.02')
+    if (step == 50) call execute_command_line('until [ -e moved3 ]; do sleep 0.02; done')
   end do
   rewind (11)
   read (11) kept

@@ -24,6 +24,7 @@ from towline.protocol.base import Message
 _PURPOSE = "fabric-lane-{plane}"
 _ROOM_RETRY_S = 0.002
 _END_LIMIT_S = 1.0
+_REAP_LIMIT_S = 10.0  # once it has been killed
 # Without these the allocator hands each packet's memory back to the kernel, and faults it in again for the next.
 _ALLOCATOR = {"MALLOC_MMAP_THRESHOLD_": str(32 << 20), "MALLOC_TRIM_THRESHOLD_": str(64 << 20)}
 
@@ -92,7 +93,10 @@ class Routing:
         self._end()
         ending = asyncio.to_thread(self._process.wait, _END_LIMIT_S)  # it ends when it is hung up on
         await asyncio.gather(*self._dials, ending, return_exceptions=True)
-        self._process.kill()
+        if self._process.poll() is None:
+            self._process.kill()
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                await asyncio.to_thread(self._process.wait, _REAP_LIMIT_S)
 
     def _end(self) -> None:
         if self._ended:
