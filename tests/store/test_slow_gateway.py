@@ -9,7 +9,7 @@ from tests.store.steps import assert_readable, write
 from tests.support.stores import Stores
 from towline.host.clock import now_s
 from towline.store.api import MAX_CHUNK_BYTES
-from towline.store.stragglers import Pace
+from towline.store.stragglers import Pace, Tries
 
 
 @contextlib.asynccontextmanager
@@ -88,3 +88,17 @@ def test_a_late_fetch_that_moves_is_ended_only_if_another_way_is_known_to_be_fas
     if has_measure:
         pace.note(MAX_CHUNK_BYTES, 0.1)
     assert pace.gives_up(now_s() - 2, 2, crawls=crawls) == is_ended
+
+
+@pytest.mark.parametrize(
+    ("has_other_gateway", "is_pinned", "crawls", "later_waits_s"),
+    [(True, False, True, [5, 9, 17, 33]), (True, False, False, []), (True, True, True, []), (False, False, True, [])],
+)
+def test_a_stuck_fetch_is_ended_ever_later_once_its_tries_are_used_up(
+    has_other_gateway, is_pinned, crawls, later_waits_s
+):
+    tries = Tries(Pace(has_other_gateway=has_other_gateway, is_pinned=is_pinned))
+    tries.pace.note(MAX_CHUNK_BYTES, 0.1)
+    assert [tries.gives_up(now_s(), 2, crawls=True) for _ in range(4)] == [True, True, True, False]
+    waits_s = [next((s for s in range(60) if tries.gives_up(now_s(), s, crawls=crawls)), None) for _ in range(4)]
+    assert list(filter(None, waits_s)) == later_waits_s

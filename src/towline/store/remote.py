@@ -33,7 +33,7 @@ from towline.store.hung_gateways import HungGatewayWatch
 from towline.store.server_list import ServerList
 from towline.store.shared_connection import KeptConnection, SharedConnection, encode, small_size
 from towline.store.spanning import Spanning
-from towline.store.stragglers import Pace, WatchedFetch
+from towline.store.stragglers import Pace, Tries, WatchedFetch
 from towline.store.wire import MAX_LEADER_HEADER_BYTES, Chunks, Header, Take, Wire, decode
 
 DOUBT_S = 0.5  # without any answer, after which a server is probed
@@ -42,7 +42,6 @@ _STEP_S = 0.05
 _PROBE_EVERY_S = 1.0
 _UNHINDERED = Bulk(Urgency.RESCUE, is_paced=False)  # such streams are kept open
 _DIALLED_WHILE_BORROWING = 4
-_MOST_CONNECTIONS_TRIED = 4
 _READS = (Get, GetThrough, ReadInPlace, ReadDataset)
 _LARGE_READS_S = 5.0  # for so long after a large reply, the next ones are expected to be large
 
@@ -319,11 +318,12 @@ class Server:
 
     async def _fetch_across_link(self, request: Get, take: Take, ticket: str | None) -> Header:
         """See `stragglers.py`. A call whose connection is closed ends only once `take` is no longer running."""
-        for tries_left in reversed(range(_MOST_CONNECTIONS_TRIED)):
+        tries = Tries(self._paces[request.urgency])
+        while True:
             connections = self._connections_of(request)
             wire = await connections.take()
             try:
-                with WatchedFetch(self._paces[request.urgency], take, wire, may_end=bool(tries_left)) as fetch:
+                with WatchedFetch(tries, take, wire) as fetch:
                     answer = await wire.call(request, (), fetch.take, ticket)
             except BaseException as error:
                 wire.close()
@@ -333,7 +333,6 @@ class Server:
                 if not fetch.was_ended:
                     connections.give_back(wire)
                 return answer
-        raise AssertionError
 
     async def _ask(self, call: _Call) -> Header:
         self.asked_at_s = now_s()

@@ -10,6 +10,9 @@ A lone copy has no such measure. Where there is another gateway, it goes by the 
 is a guess, so only a few connections are given up on it until some fetch has finished, and only if they
 bring next to nothing: a fetch that shares a slow card is late too. The same holds for every fetch between hosts that
 have gateways of their own, since a new connection would take the same way unless one of those is down.
+
+A source that pauses for a few seconds uses up all those tries. So where a new connection may take another way, one that
+brings next to nothing is always ended at last. That wait doubles each time, so the slowest link still finishes.
 """
 
 import asyncio
@@ -22,7 +25,8 @@ from towline.store.wire import Chunks, Take, Wire
 _LEAST_WAIT_S, _TIMES_SLOWER = 1.0, 8
 _LOOK_EVERY_S = 1.0
 _RECENT_S = 10.0
-_MOST_GUESSES = 3
+_MOST_GUESSES = _HASTY_TRIES = 3
+_STUCK_S = 4.0
 _CRAWLING_BYTES_S = 64 << 10
 _TELLING_BYTES = MAX_CHUNK_BYTES // 4
 
@@ -31,7 +35,7 @@ class Pace:
     """Of the fetches of one urgency from one server."""
 
     def __init__(self, *, has_other_gateway: bool, is_pinned: bool) -> None:
-        self._is_pinned = is_pinned
+        self._is_pinned, self.has_other_way = is_pinned, has_other_gateway and not is_pinned
         self._most_guesses = self._guesses_left = _MOST_GUESSES * has_other_gateway
         self._finished_at_s, self._message_s = -math.inf, 0.0  # of the last large fetch
         self._small_s = 0.0  # that the last fetch took, if it was a small one
@@ -52,11 +56,27 @@ class Pace:
         return is_late
 
 
+class Tries:
+    """Of one request."""
+
+    def __init__(self, pace: Pace) -> None:
+        self.pace, self._hasty_left, self._stuck_s = pace, _HASTY_TRIES, _STUCK_S
+
+    def gives_up(self, began_s: float, waited_s: float, *, crawls: bool) -> bool:
+        if self._hasty_left and self.pace.gives_up(began_s, waited_s, crawls=crawls):
+            self._hasty_left -= 1
+        elif self.pace.has_other_way and crawls and waited_s > self._stuck_s:
+            self._stuck_s *= 2
+        else:
+            return False
+        return True
+
+
 class WatchedFetch:
     """A context for one exchange, which is to give its chunks to `take`."""
 
-    def __init__(self, pace: Pace, take: Take, wire: Wire, *, may_end: bool) -> None:
-        self._pace, self._take, self._wire, self._may_end = pace, take, wire, may_end
+    def __init__(self, tries: Tries, take: Take, wire: Wire) -> None:
+        self._tries, self._take, self._wire = tries, take, wire
         self._received_bytes = wire.received_bytes()  # at the last look
         self._began_s = self._waits_since_s = now_s()
         self._size_bytes = 0
@@ -69,7 +89,7 @@ class WatchedFetch:
     def __exit__(self, *_: object) -> None:
         self._timer.cancel()
         if self._size_bytes and not self.was_ended:
-            self._pace.note(self._size_bytes, now_s() - self._began_s)
+            self._tries.pace.note(self._size_bytes, now_s() - self._began_s)
 
     def take(self, chunks: Chunks) -> None:
         """Runs in a thread. Time spent on this server's own disk is not held against the connection."""
@@ -81,7 +101,7 @@ class WatchedFetch:
     def _look(self) -> None:
         before_bytes, self._received_bytes = self._received_bytes, self._wire.received_bytes()
         crawls = self._received_bytes - before_bytes < _CRAWLING_BYTES_S * _LOOK_EVERY_S
-        if self._may_end and self._pace.gives_up(self._began_s, now_s() - self._waits_since_s, crawls=crawls):
+        if self._tries.gives_up(self._began_s, now_s() - self._waits_since_s, crawls=crawls):
             self.was_ended = True
             self._wire.close()
         else:
