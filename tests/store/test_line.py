@@ -14,6 +14,7 @@ from towline.store.fleet import Fleet
 from towline.store.server.line import Transfer
 from towline.store.server.ordering import Standing, in_order
 from towline.store.server.places import Kind
+from towline.store.server.verifier import Verifier
 from towline.store.server.window import Window
 from towline.store.turns import Turn
 
@@ -260,6 +261,29 @@ def test_turns_on_a_file_system_outlast_a_hung_node_and_the_server_that_gives_th
     writes = (site.write_packs(str(at), 200, 1000, file_system, worth_s=99 - at) for at in range(4))
     ended_s = simulate(site.run(meddle(), *writes))
     assert ended_s["0"] < 25 and ended_s["1"] < 35 and max(ended_s.values()) < 40 + 10  # each needs 10 s
+
+
+@pytest.mark.parametrize(("urgency", "due_in_s"), [(Urgency.MOVE, None), (Urgency.RESCUE, 200)])
+def test_a_periodic_cut_waits_for_a_file_system_without_end_only_while_others_race_a_kill(simulate, urgency, due_in_s):
+    site, file_system = Site(1, 0), Card(10)
+    urgent = (site.write_packs(str(at), 120, 1000, file_system, urgency=urgency, due_in_s=due_in_s) for at in range(10))
+    periodic = later(1, site.write_packs("periodic", 40, 1000, file_system, urgency=Urgency.PERIODIC))
+    ended_s = simulate(site.run(*urgent, periodic))["periodic"]
+    assert (ended_s > 110) if due_in_s else (60 < ended_s < 80), ended_s
+
+
+def test_a_source_hashes_a_cut_itself_once_no_copy_has_read_any_of_it_for_long(simulate):
+    verifier, hashed = Verifier(), []
+
+    async def verify(digests):
+        hashed.extend((digest, clock.now_s()) for digest in digests)
+
+    async def run():
+        asyncio.get_running_loop().call_later(100, verifier.note_hashed, ["a"])
+        assert await verifier.run({"a": CHUNK, "b": CHUNK}, verify, leaves_to_copy=True) == ["a"]
+
+    simulate(run())
+    assert hashed == [("b", pytest.approx(220))]
 
 
 async def test_a_node_pauses_its_packs_while_a_more_urgent_one_writes(site):

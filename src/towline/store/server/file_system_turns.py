@@ -3,6 +3,8 @@
 Transfers are served whole, in the order of the line, until as many nodes write as raise the total rate. The first is
 never held back. A node that writes nothing for long is not counted, and one that stops asking is forgotten. A server
 that takes over learns all that it needs from the nodes' next requests.
+
+One periodic cut at a time that has waited for long is served beside the others, unless any of those races a kill.
 """
 
 import asyncio
@@ -11,6 +13,7 @@ from dataclasses import dataclass, field
 
 from towline.host.clock import now_s
 from towline.host.tasks import Tasks, Wakeup
+from towline.protocol.transfers import Urgency
 from towline.store.api import MAX_CHUNK_BYTES
 from towline.store.server.line import Transfer
 from towline.store.server.width import SELDOM, Width
@@ -24,6 +27,7 @@ _LAPS = 4  # a node may wait in the file system's queue behind so many writes of
 _WARMING_REPORTS, _ROUND_REPORTS = 1, 3  # of each writing node: those that a round leaves out, and those that it counts
 _MOST_NODES = 1 << 16
 _SMOOTHING = 0.3
+_LONGEST_WAIT_S = 60.0
 
 
 @dataclass
@@ -41,6 +45,8 @@ class _Writers:
 
     nodes: dict[str, _Node] = field(default_factory=dict)
     is_served: bool = False
+    is_overdue: bool = False  # it has once waited for too long
+    served_s: float = field(default_factory=now_s)  # when it last was, or began to wait
     counted: tuple[int, int] = (0, 0)  # what has been added to the transfer's `under_way` and `waiting`
     changed: Wakeup = field(default_factory=Wakeup)
 
@@ -94,15 +100,17 @@ class FileSystemTurns:
     def _look(self) -> None:
         now, long_ago_s, lap = now_s(), now_s() - self._stall_s(), _LAPS * self._served_nodes
         self._first_nodes = self._served_nodes = 0
+        overdue = self._overdue()
         for transfer in sorted(self._writers, key=lambda each: each.rank):
             writers = self._writers[transfer]
             writers.nodes = {k: n for k, n in writers.nodes.items() if n.is_asking or now < n.heard_s + _LINGER_S}
             has_room = self._served_nodes < self._width.places(self._first_nodes)
-            if (is_served := has_room or transfer.is_small) != writers.is_served:
+            if (is_served := has_room or transfer.is_small or transfer is overdue) != writers.is_served:
                 writers.is_served = is_served
                 writers.changed.notify()
                 for node in writers.nodes.values():
                     node.moved_s, node.reports_before, node.is_stalled = now, self._reports, False
+            writers.served_s = now if is_served else writers.served_s
             if is_served and not transfer.is_small:
                 for node in [node for node in writers.nodes.values() if node.moved_s < long_ago_s]:
                     node.is_stalled |= self._reported_s < long_ago_s or self._reports > node.reports_before + lap
@@ -118,6 +126,13 @@ class FileSystemTurns:
             self._begin_round()
         if not self._writers:  # others use the file system too, so the next burst may find it much slower
             self._width = Width(1, _MOST_NODES, SELDOM)
+
+    def _overdue(self) -> Transfer | None:
+        for transfer, writers in self._writers.items():
+            writers.is_overdue |= transfer.urgency >= Urgency.PERIODIC and now_s() > writers.served_s + _LONGEST_WAIT_S
+        if any(each.urgency == Urgency.RESCUE and each.due_s < math.inf for each in self._writers):
+            return None
+        return next((transfer for transfer, writers in self._writers.items() if writers.is_overdue), None)
 
     def _begin_round(self) -> None:
         self._round_began_s, self._round_bytes, self._round_reports = now_s(), 0, 0
