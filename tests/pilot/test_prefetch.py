@@ -80,7 +80,7 @@ class Site:
         self.arrived, self.reads, self.tasks = set(), [], Tasks()
         self.cargo = Cargo(None, most_bytes)
         self.cargo.expect = lambda _: None
-        self.pages = prefetch.PageChunks(self, Arrivals(self), self.cargo, self.tasks)
+        self.pages = prefetch.PageChunks(self, Arrivals(self), self.cargo, self.tasks, "restore")
 
     async def has_arrived(self, chunk):
         return chunk in self.arrived
@@ -139,7 +139,7 @@ async def test_a_restore_at_a_site_without_a_copy_searches_only_if_the_site_cann
         _, chunks = await write(stores.client("a"), "a", sizes=[200_000] * 40)
         client, tasks = stores.client("b"), Tasks()
         reader = client.node_reader(["a"], Urgency.RESTART, None)
-        pages = prefetch.PageChunks(reader, Arrivals(reader), client.cargo(1 << 30), tasks)
+        pages = prefetch.PageChunks(reader, Arrivals(reader), client.cargo(1 << 30), tasks, "restore")
         pages.stop_waiting()
         pages.expect_only([list(chunks)])
         for digest, data in chunks.items():

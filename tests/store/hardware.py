@@ -170,9 +170,11 @@ class Site:
         await asyncio.gather(*(store() for _ in range(32)))
         self.ended_s[name] = clock.now_s()
 
-    async def write_packs(self, name, mb, node_mb_s, file_system, *, worth_s=1.0, nodes=1):
+    async def write_packs(
+        self, name, mb, node_mb_s, file_system, *, worth_s=1.0, nodes=1, urgency=Urgency.RESCUE, due_in_s=None
+    ):
         async def node():
-            turn = Turn(self.fleet("node"), Hold(name), Urgency.RESCUE, Priority(None, worth_s, nodes * mb * MB))
+            turn = Turn(self.fleet("node"), Hold(name), urgency, Priority(due_in_s, worth_s, nodes * mb * MB))
             card = Card(node_mb_s)
             for _ in range(mb * MB // CHUNK):
                 turn.begin()

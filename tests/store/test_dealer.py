@@ -11,7 +11,7 @@ from towline.protocol.store import Hold
 from towline.protocol.transfers import Urgency
 from towline.store.api import MAX_CHUNK_BYTES, StoreError
 from towline.store.server import line
-from towline.store.server.copies import dealer, loads, wants
+from towline.store.server.copies import dealer, loads, second_source, wants
 from towline.store.server.copies.wants import Carrier, Holder, Want
 
 STEP_S, CARD = 0.02, 10e6
@@ -218,3 +218,19 @@ def test_what_a_node_waits_for_is_dealt_to_that_node(sites):
     sites.run()
     carried = [digest for share in sites.dealt if share.carrier == "node" for digest in share.sizes]
     assert sorted(carried) == sorted(awaited) and {want.stored_at[digest] for digest in carried} == {5}
+
+
+@pytest.mark.parametrize(("near", "far", "most_s"), [(0.05, 1, 1.3), (1, 0.05, 1.3), (1, 1, 0.65)])
+def test_a_restore_uses_the_links_of_both_holders_as_each_proves_able(monkeypatch, near, far, most_s):
+    """The rates and the time are as shares of those of one sound link."""
+    sites = Sites(monkeypatch, sources=1)
+    monkeypatch.setattr(second_source, "now_s", lambda: sites.now_s)
+    sites.hosts["a"][0].bytes_s, sites.hosts["c"] = near * CARD, [Host("c", 0, far * CARD)]
+    want = sites.want(100)
+    second = second_source.SecondSource(sites.dealer, want, "ac")
+    while sites.dealer.wants:
+        for site, digests in second.offers().items():
+            second.take(site, dict.fromkeys(digests, Holder(sites.hosts[site][0], MAX_CHUNK_BYTES)))
+        sites.run(sites.now_s + second_source.LOOK_S)
+    assert sites.now_s < most_s * 100 * MAX_CHUNK_BYTES / CARD
+    assert sites.fetched().total() <= 106

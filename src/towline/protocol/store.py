@@ -132,7 +132,7 @@ class Claim(Message):
     # A chunk that was last hashed longer ago than this is read again. With None, the server decides.
     hashed_within_s: Annotated[float, msgspec.Meta(ge=0)] | None = None
     afresh: bool = False  # that holds in S3 too, whose own checks are otherwise trusted
-    leaves_to_copy: bool = False  # it waits until a copy to another site has read them, however long that takes
+    leaves_to_copy: bool = False  # it waits until a copy to another site has read them, or has long read none
 
 
 class SurveyChunks(Message):
@@ -267,6 +267,7 @@ class Pull(Message):
     priority: Priority = Priority()
     missed_ago_s: Annotated[float, msgspec.Meta(ge=0)] = 0.0  # when the site was found to lack them
     are_manifests: bool = False
+    is_restore: bool = False  # it may use all of `sources` at once, and fails once nothing reaches the site any more
 
 
 class Offer(Message):

@@ -54,7 +54,6 @@ class Locator:
         self._neighbours: dict[Digest, Sequence[Digest]] = {}  # of those that have not been asked about
         self._wanted: dict[Digest, asyncio.Future[Holder | None]] = {}
         self._is_asking = False
-        self.found_count = 0
 
     def expect(self, digests: Sequence[Digest]) -> None:
         if len(self._neighbours) + len(self._holders) > _MOST_REMEMBERED:
@@ -80,7 +79,6 @@ class Locator:
     async def ask(self, digests: Sequence[Digest], wait_s: float = 0.0) -> list[Digest]:
         """Returns those that the site has."""
         self._holders |= (found := await locate(self._fleet, self._site, digests, wait_s))
-        self.found_count += len(found)
         return list(found)
 
     async def _ask_about_wanted(self) -> None:

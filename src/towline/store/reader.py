@@ -12,7 +12,7 @@ import copy
 import functools
 from collections.abc import Callable, Sequence
 
-from towline.host.tasks import batches, first_of, for_each
+from towline.host.tasks import batches, for_each
 from towline.protocol.base import Digest
 from towline.protocol.store import MAX_DIGESTS, Bring, GetThrough
 from towline.protocol.transfers import Urgency
@@ -120,10 +120,10 @@ class NearestReader:
         if self._direct:
             self._direct.expect(chunks)
 
-    async def bring(self, chunks: Sequence[Digest]) -> None:
+    async def bring(self, chunks: Sequence[Digest], name: str) -> None:
         """Has the caller's site copy those that it lacks, which costs far less than a search for each.
 
-        It only saves time, so it ends after any trouble, and once nothing has been seen to arrive for a while.
+        The nodes that give the same name have one turn in the site's line. It only saves time, so any trouble ends it.
         """
         fleet, locator = self._fleet, self._locator
         if self._here != self._nearest or len(self._sites) == 1 or len(chunks) < _LEAST_BROUGHT:
@@ -131,19 +131,14 @@ class NearestReader:
         here = {chunk for batch in batches(chunks, MAX_DIGESTS) for chunk in await locator.ask(batch)}
         if len(missing := [chunk for chunk in dict.fromkeys(chunks) if chunk not in here]) < _LEAST_BROUGHT:
             return
-        server, name = fleet.ranked(self._here, fleet.pack_key)[0], f"restore {missing[0]}"
+        server = fleet.ranked(self._here, fleet.pack_key)[0]
 
         async def ask(batch: Sequence[Digest]) -> None:
             request = Bring(digests=list(batch), sources=list(self._likely), urgency=self._urgency, name=name)
             await server.promptly(server.call(request))
 
-        async def until_stalled() -> None:
-            count = -1
-            while count != (count := locator.found_count):
-                await asyncio.sleep(fleet.network.silence_s)
-
         with contextlib.suppress(StoreError):
-            await first_of(for_each(batches(missing, MAX_DIGESTS), ask, 2), until_stalled)
+            await for_each(batches(missing, MAX_DIGESTS), ask, 2)
 
     async def has_arrived(self, chunk: Digest) -> bool:
         """Whether the caller's site holds it by now, or has no store to wait for."""

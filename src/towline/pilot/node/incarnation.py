@@ -108,7 +108,13 @@ class NodeIncarnation:
         self._reader = ReaderOfArrivals(self._source, arrivals)
         share = min(1.0, self._spec.slots_of(launch.nodes[node].ranks) / node_resources.slots)
         cargo = store.cargo(int(MEMORY_SHARE * share * node_resources.memory_bytes))
-        self._pages = PageChunks(self._source.unshared(), arrivals, cargo, self._tasks)
+        self._pages = PageChunks(
+            self._source.unshared(),
+            arrivals,
+            cargo,
+            self._tasks,
+            f"restore of {launch.incarnation.job}.{launch.incarnation.epoch}",
+        )
         self._killing.callback(self._pages.stop_waiting)
         self._cleanup.callback(self._pages.free)
         self._knows_its_start = self._reads_ahead = False

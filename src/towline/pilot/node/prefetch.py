@@ -71,7 +71,9 @@ class Announcer:
 class PageChunks:
     """Implements `Pages` for one launch. Each chunk is fetched once, by whichever comes to it first."""
 
-    def __init__(self, reader: NearestReader, arrivals: Arrivals, cargo: Cargo, tasks: Tasks) -> None:
+    def __init__(self, reader: NearestReader, arrivals: Arrivals, cargo: Cargo, tasks: Tasks, name: str) -> None:
+        """`name` is the same for all nodes of the launch."""
+        self._name = name
         self._reader, self._arrivals, self._cargo, self._tasks = reader, arrivals, cargo, tasks
         cargo.on_arrival, self._stop_awaiting_copy = arrivals.let_go, arrivals.stop_waiting
         self._coming: OrderedDict[Digest, None] = OrderedDict()  # in the order in which they are to be read
@@ -102,7 +104,7 @@ class PageChunks:
         self._reader.expect(side_by_side)
         if self._arrivals.is_over:  # no copy is coming, though the site may lack the checkpoint
             self._arrivals = arrivals = Arrivals(self._reader)
-            bringing = self._tasks.start(self._reader.bring(side_by_side))
+            bringing = self._tasks.start(self._reader.bring(side_by_side, self._name))
             bringing.add_done_callback(lambda _: arrivals.stop_waiting())
         self._add(side_by_side)
         self._freed.notify()

@@ -311,7 +311,7 @@ class Requests:
             case Locate():
                 return await self._directory.locate(request)
             case Bring(digests=digests, sources=sources, urgency=urgency, name=name):
-                pull = Pull(digests=digests, sources=sources, urgency=urgency, root=name)
+                pull = Pull(digests=digests, sources=sources, urgency=urgency, root=name, is_restore=True)
                 await self._fleet.ask_dealer(self._site, pull, dict)
                 return None
             case JoinChains():

@@ -400,6 +400,10 @@ class Dealer:
         least_s = _LATE_S if share.want.transfer.done_bytes >= _LARGE_BYTES else _LATE_IF_SMALL_S
         return now_s() - share.began_s > max(least_s, TIMES_SLOWER * usual_s)
 
+    def repeat(self, share: Share) -> None:
+        """Deals its chunks again, from the holders that they have by now."""
+        self._release(share, None)
+
     def _release(self, share: Share, culprit: Server | None) -> None:
         log.info("a fetch waits for %s, and may be repeated", culprit or "the link", extra={"bytes": share.size_bytes})
         share.is_released, share.culprit = True, culprit

@@ -35,6 +35,7 @@ from towline.store.fleet import Fleet
 from towline.store.remote import DOUBT_S, Quiet, Server
 from towline.store.server.copies.dealer import Dealer
 from towline.store.server.copies.loads import Route
+from towline.store.server.copies.second_source import LOOK_S, SecondSource
 from towline.store.server.copies.wants import Carrier, Holder, Share, Want
 from towline.store.server.directory import Additions
 from towline.store.server.line import Line
@@ -70,6 +71,7 @@ class Puller:
         self._dealing: asyncio.Task[None] | None = None
         self._has_news = asyncio.Event()
         self._dealt = Wakeup()
+        self._received_s = -math.inf  # when a fetch last brought something
 
     # Offers
 
@@ -124,7 +126,10 @@ class Puller:
                 self._dealer.add(want, digest)
         self._roots[want] = request.root
         try:
-            await self._see_through(want, request.sources)
+            seeing = self._see_through(want, request.sources)
+            await (
+                first_of(seeing, lambda: self._help_restore(want, request.sources)) if request.is_restore else seeing
+            )
         except asyncio.CancelledError:
             for other in head_starts:
                 self._dealer.close(other)
@@ -160,6 +165,19 @@ class Puller:
                     )
 
         await first_of(watch(), find_holders)
+
+    async def _help_restore(self, want: Want, sources: Sequence[str]) -> None:
+        """Raises once the site's whole line stands still. The node then searches for each chunk."""
+        fleet, began_s = self._fleet, now_s()
+        second = SecondSource(self._dealer, want, [site for site in self._other_sites(sources) if site in sources])
+        while now_s() < max(began_s, self._received_s) + fleet.network.deployment.timing.lease_s:
+            await asyncio.sleep(LOOK_S)
+            for site, digests in second.offers().items():
+                able = [each for each in fleet.servers(site) if not (each.is_suspect() or each.is_hung())]
+                found, _ = await fleet.locate(digests, [each for each in able if each not in want.failed_sources])
+                second.take(site, {digest: Holder(*holder) for digest, holder in found.items()})
+                self._deal_soon()
+        raise StoreError("the copy has come to a standstill")
 
     def _note_size(self, want: Want) -> None:
         if not (want.are_manifests or want.homeless):
@@ -255,6 +273,7 @@ class Puller:
             spent.note("dealt MB", share.size_bytes / 1e6)
             failure = StoreError(fetched.failure) if fetched.failure else None
             self._dealer.note_received(share, fetched.arrived, fetched.lacking, failure)
+            self._received_s = now_s() if share.sizes else self._received_s
             self._deal_soon()
             if share.sizes and (not fetched.pack or await self._seal(share, fetched.pack, request.open_s)):
                 self._additions.note({digest: (share.target.index, size) for digest, size in share.sizes.items()})
