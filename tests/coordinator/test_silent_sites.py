@@ -5,6 +5,8 @@ import pytest
 from tests.simulation.world import TIMING
 from tests.support.scene import Scene
 from towline.protocol import api
+from towline.scheduler.event_handlers import EventHandlers
+from towline.scheduler.events import JobBlocked
 
 
 @pytest.mark.parametrize(("silent", "launches"), [("b", 2), ("bc", 1)])
@@ -103,7 +105,7 @@ def test_work_at_a_returning_site_is_waited_for_until_its_store_has_had_time_to_
 
 
 @pytest.mark.parametrize(("compute", "holders"), [("ab", "abc"), ("abc", "bc")])
-def test_a_paused_jobs_checkpoint_is_copied_meanwhile_if_it_cannot_restart_where_that_is(compute, holders):
+def test_a_paused_jobs_checkpoint_is_copied_meanwhile_if_it_cannot_restart_where_that_is(monkeypatch, compute, holders):
     scene = Scene("abc", compute=compute)
     others = compute.replace("b", "")
     for site in others:
@@ -117,8 +119,16 @@ def test_a_paused_jobs_checkpoint_is_copied_meanwhile_if_it_cannot_restart_where
     scene.wait(45)
     for site in others:
         scene.ask(api.Drain(site=site, draining=False))
+    obstacles, enter = [], EventHandlers.enter
+
+    def note(handlers, event):
+        obstacles.extend([event] * isinstance(event, JobBlocked))
+        enter(handlers, event)
+
+    monkeypatch.setattr(EventHandlers, "enter", note)
     scene.faults.strike("site_cut_off", "b", 300)
     scene.wait(TIMING.patience_s - 1)
     assert len(scene.record(job).incarnations) == 1
     assert "".join(site for site in "abc" if scene.stores.is_whole(root, site)) == holders
+    assert not obstacles, "each would begin the wait for the site afresh"
     scene.until(lambda: scene.record(job).outcome == "completed", limit_s=900)

@@ -95,6 +95,7 @@ class Copying:
     outdated: set[int] = field(default_factory=set)  # the tickets of tries whose success no longer proves anything
     is_queued: bool = False  # it waits for its turn at a site
     is_repair: bool = False
+    is_standby: bool = False  # a repair of a root that nobody doubts
     queued_at: set[str] = field(default_factory=set)  # where other repairs have been lent the room that it needs
     durable: bool = False
     lost: str | None = None  # why it can never become durable

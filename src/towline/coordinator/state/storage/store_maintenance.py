@@ -317,9 +317,11 @@ class StoreMaintenance:
         """Someone could not read it. Finds out where it is whole, ahead of other repairs."""
         if root not in self._repairs and not self._replication.is_lost(root):
             self._begin_repair(root, Urgency.RESTART)
+        elif root in self._repairs:
+            self._repairs[root].is_standby = False
 
     def is_in_doubt(self, root: Digest) -> bool:
-        return root in self._repairs and not self._repairs[root].done
+        return root in self._repairs and not (self._repairs[root].done or self._repairs[root].is_standby)
 
     def settle(self) -> None:
         """Takes in what the audits and the repairs have found."""
@@ -449,6 +451,7 @@ class StoreMaintenance:
         self._repairs[root] = self._replication.begin(
             root, sources, prefer, self._note_change, urgency=urgency, is_repair=True
         )
+        self._repairs[root].is_standby = standby is not None
 
     def _note_change(self) -> None:
         self._repairs_changed = True
