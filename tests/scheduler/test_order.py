@@ -122,6 +122,20 @@ def test_a_copy_leaves_a_slow_link_unless_it_is_nearly_done(bytes_s, done_bytes,
     assert others == [copy.copy_to[2]] * moves
 
 
+def test_a_link_is_not_taken_for_slow_before_a_copys_first_chunks_can_have_arrived():
+    scene = Scene("1")
+    scene.run(500)
+    (copy,) = only(CopyCut, scene.lose("1"))
+    sites = scene.scheduler.state.sites
+    link = sites["a"].links[sites[copy.copy_to[1]]]
+    link.bandwidth.resume(6e6)
+    scene.run(5)
+    event = events.TransferProgressed(job="1", cut=copy.cut, source="a", target=link.target.name, done_bytes=0)
+    event.is_served = True
+    scene.run(1, event), scene.run(1, event)
+    assert link.bytes_s == 6e6
+
+
 def test_an_estimate_falls_as_fast_as_it_rises_but_only_if_nothing_else_holds_the_transfers_back():
     def after(factor, is_limit):
         bandwidth = Bandwidth()

@@ -250,11 +250,13 @@ class Transfer:
     bytes_s: float = 0.0
     heard_s: float = -math.inf
     reports: int = 0
+    served_since_s: float = math.inf  # by the reports
 
     def note(self, now_s: float, news: TransferProgressed) -> None:
         self.reports += 1
         if self.reports == 1 and not news.is_served:
             return  # it takes two reports to show a rate, so this one may not be waiting at all
+        self.served_since_s = min(self.served_since_s, now_s) if news.is_served else math.inf
         self.bytes_s, self.is_served, self.heard_s = news.bytes_s * news.is_served, news.is_served, now_s
         self.left_bytes = max(self.size_bytes - news.done_bytes, 0) if news.left_bytes is None else news.left_bytes
 

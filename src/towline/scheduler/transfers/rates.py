@@ -16,6 +16,7 @@ from towline.scheduler.state import State
 INBOUND_MEMORY_S = 7200.0
 PASSES_PER_MOVE = 3  # of the storage: the write, the copy and the restore
 FRESH_S = 3.0  # an older report of a transfer's rate is not added to the others
+UNSEEN_BYTES = 12 << 20  # of a copy may be on their way, since a fetch is counted when it ends
 MEMORIES_PER_TRANSFER = 4  # an estimate follows a change within this part of the time that one transfer takes
 NEARLY, FAR_BELOW = 0.8, 0.6  # shares of an estimate
 MARKED_CHANGE = 1.25  # of a storage's estimate, after which its departures are planned again
@@ -70,14 +71,24 @@ def _total_bytes_s(transfers: dict[Cut, Transfer]) -> float:
     return sum(each.bytes_s for each in transfers.values())
 
 
-def _follow(state: State, bandwidth: Bandwidth, transfers: dict[Cut, Transfer], is_limit: bool) -> None:
-    """`is_limit`: nothing else holds these transfers back. If one of them waits too, this is all that there is."""
+def _follow(
+    state: State, bandwidth: Bandwidth, transfers: dict[Cut, Transfer], is_limit: bool, unseen_bytes: int = UNSEEN_BYTES
+) -> None:
+    """`is_limit`: nothing else holds these transfers back. If one of them waits too, this is all that there is.
+
+    A rate lowers the estimate only by as much as `unseen_bytes` cannot explain.
+    """
     served = [each for each in transfers.values() if each.is_served]
     size_bytes = max((each.size_bytes for each in served), default=0.0)
     if size_bytes >= TELLING_BYTES and any(state.now_s - each.began_s >= TELLING_S for each in served):
-        memory_s = max(size_bytes / (bandwidth.least_bytes_s or math.inf) / MEMORIES_PER_TRANSFER, TELLING_S)
+        bytes_s, believed_bytes_s = _total_bytes_s(transfers), bandwidth.bytes_s or bandwidth.believed_bytes_s
+        served_s = state.now_s - min(each.served_since_s for each in served)
+        if unseen_bytes and bytes_s < believed_bytes_s:
+            bytes_s = min(bytes_s + unseen_bytes / served_s, believed_bytes_s) if served_s > 0 else believed_bytes_s
+        best_bytes_s = max(bandwidth.least_bytes_s, bytes_s) if bandwidth.least_bytes_s else math.inf
+        memory_s = max(size_bytes / best_bytes_s / MEMORIES_PER_TRANSFER, TELLING_S)
         is_full = is_limit and len(served) < len(transfers)
-        bandwidth.follow(state.now_s, _total_bytes_s(transfers), memory_s, is_limit=is_limit, is_full=is_full)
+        bandwidth.follow(state.now_s, bytes_s, memory_s, is_limit=is_limit, is_full=is_full)
 
 
 def follow_progress(state: State) -> None:
@@ -93,7 +104,7 @@ def follow_progress(state: State) -> None:
             # Reads take a part that is not added up here, but not from rescues.
             is_first = all(cut.urgency == Urgency.RESCUE for cut in waiting or writes)
             is_first = is_first or not (outs[site] or site.restoring_bytes or state.claiming)
-            _follow(state, site.storage.bandwidth, writes | ins[site], is_first and bool(waiting or has_slowed))
+            _follow(state, site.storage.bandwidth, writes | ins[site], is_first and bool(waiting or has_slowed), 0)
         is_alone = all(ins[link.target].keys() <= outs[site].keys() for link in site.links.values() if link.copies)
         is_alone = is_alone and not any(map(_carries_messages, site.links.values()))
         _follow(state, site.outflow, outs[site], is_alone and any(cut.is_queued for cut in outs[site]))
