@@ -14,7 +14,8 @@ import pytest
 
 from towline.pilot.files.cuts.parts import decode_part, join
 from towline.pilot.files.replica.disk import read_at
-from towline.pilot.files.replica.spans import Spans
+from towline.pilot.files.replica.rows import rows_of
+from towline.pilot.files.replica.spans import END, Spans
 from towline.pilot.files.tracing.unobserved import reads_by_itself
 from towline.store.api import StoreError
 from towline.store.paged.tree import Pages
@@ -36,6 +37,33 @@ def test_spans_behave_like_a_value_for_each_byte(seed, monkeypatch):
         low, high = spans.gap_at(at := rng.randrange(60))
         assert (low <= at < high) == (plain[at] is None) and not any(plain[low:high])
         assert spans.first_within(at) == next(iter(spans.within(at, 60)), None)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_so_do_spans_whose_rows_are_put_off(seed, monkeypatch):
+    for name, value in {"_BLOCK_SPANS": 1 + seed % 5, "_FEW_ROWS": seed % 3, "_MOST_PUT_OFF": 20 + 10 * seed}.items():
+        monkeypatch.setattr(f"towline.pilot.files.replica.spans.{name}", value)
+    rng, spans, plain, copies = random.Random(seed), Spans(), [None] * 200, []
+    for _ in range(300):
+        starts, value = rng.choices(range(200), k=rng.choice([1, 1, 3, 30])), rng.choice([None, None, 1, 2])
+        ranges = [(start, min(start + rng.choice([1, 2, 5, 5, 90]), 200)) for start in starts]
+        rows = rows_of(itertools.chain(*ranges))
+        if len(ranges) == 1:
+            spans.clear(*ranges[0]) if value is None else spans.set(*ranges[0], value)
+        else:
+            spans.clear_rows(rows) if value is None else spans.set_rows(rows, value)
+        for start, end in ranges:
+            plain[start:end] = [value] * (end - start)
+        assert bool(spans) == any(plain)
+        copies.append((spans if rng.random() < 0.1 else spans.copy(), plain[:]))
+        if copies[-1][0] is spans:
+            for each, expected in copies:
+                found = each.within(low := rng.choice([0, 50]), rng.choice([200, END]))
+                assert {at: v for a, b, v in found for at in range(a, b)} == {
+                    at: v for at, v in enumerate(expected) if v and at >= low
+                }
+                assert all((one[1], one[2]) != (two[0], two[2]) for one, two in itertools.pairwise(found))
+            copies.clear()
 
 
 async def test_a_transfer_in_a_thread_outlives_its_callers_descriptor(tmp_path):

@@ -16,8 +16,9 @@ from towline.pilot.files.coherence.peer_channel import PeerChannel
 from towline.pilot.files.errors import NoLongerInPlace
 from towline.pilot.files.replica.disk import read_at, write_at
 from towline.pilot.files.replica.idle_files import UNASKED
-from towline.pilot.files.replica.model import AtNode, InChunk, Source, is_library
+from towline.pilot.files.replica.model import AtNode, Fresh, InChunk, Source, is_library
 from towline.pilot.files.replica.replica import Preserve, Replica
+from towline.pilot.files.replica.rows import rows_of
 from towline.pilot.files.replica.spans import END, Spans
 from towline.pilot.files.replica.unread import Unread
 from towline.protocol.base import Digest, Message, Refusal
@@ -26,7 +27,7 @@ from towline.store.datasets.addresses import ALL_PIECES, Address
 
 _PURPOSE = "file-content"
 _LOAD_BYTES, _LOAD_PIECES = MAX_CHUNK_BYTES, 1024
-_LOADS_AT_ONCE = 12
+_LOADS_AT_ONCE, _MANY_PIECES = 12, 64
 _SMALL_BYTES, _SMALL_FILES = 64 << 10, 128  # reading one small file brings this many others from the same node
 _MOST_SMALL_FILES = 400_000  # of all nodes, that are remembered for that. The oldest are forgotten
 _LEAST_AHEAD_BYTES, _MOST_AHEAD_BYTES = 1 << 20, 64 << 20
@@ -166,8 +167,9 @@ class Content:
                 loads = _split([*pieces, *(piece for piece in neighbours if piece not in pieces)])
             for load in loads:
                 number = next(self._numbers)
-                for file_id, start, end in load:
-                    self._replica.missing[file_id].set(start, end, number)
+                for file_id, run in itertools.groupby(load, lambda piece: piece[0]):
+                    rows = rows_of(edge for piece in run for edge in piece[1:])
+                    self._replica.missing[file_id].set_rows(rows, number)
                 self._loading[number] = task = self._tasks.start(self._load(number, holder, load, earlier))
                 earlier = task if in_order else None
                 task.add_done_callback(functools.partial(self._on_loaded, number))
@@ -251,6 +253,13 @@ class Content:
         missing = self._replica.missing.get(piece[0])
         return [(start, end) for start, end, fetch in missing.within(*piece[1:]) if fetch == number] if missing else []
 
+    def _whole_pieces(self, number: int, pieces: Sequence[Piece]) -> set[tuple[int, int]]:
+        """Ranges of one file that the fetch still awaits. For many rows, one pass is quicker than a search for each."""
+        missing = self._replica.missing.get(pieces[0][0])
+        if not missing or len(pieces) < _MANY_PIECES:
+            return set()
+        return {(start, end) for start, end, fetch in missing.within(pieces[0][1], pieces[-1][2]) if fetch == number}
+
     async def _fill(self, number: int, file_id: int, answers: list[tuple[Piece, _Answer]]) -> None:
         replica = self._replica
         if not any(self._still_awaited(number, piece) for piece, _ in answers):
@@ -262,11 +271,12 @@ class Content:
                 async with entry.lock:
                     replica.drain()
                     replica.verify(inode, fd)
+                    untouched = self._whole_pieces(number, [piece for piece, _ in answers])
                     for piece, (data, is_current) in answers:
                         # A mapping cannot wait for that later change, so it gets even bytes that are out of date.
-                        ranges = (
-                            self._still_awaited(number, piece) if is_current or replica.may_be_mapped(file_id) else []
-                        )
+                        if not (is_current or replica.may_be_mapped(file_id)):
+                            continue
+                        ranges = [piece[1:]] if piece[1:] in untouched else self._still_awaited(number, piece)
                         for start, end in ranges:
                             await self._preserve(file_id, start, end, fd)
                             await write_at(fd, memoryview(data)[start - piece[1] : end - piece[1]], start)
@@ -333,11 +343,12 @@ class Content:
                     inode = replica.model.inodes[file_id]
                     if replica.entry(file_id).lock.torn:
                         replica.verify(inode, fd)
+                    spans = inode.sources.within(ranges[0][0], ranges[-1][1]) if len(ranges) >= _MANY_PIECES else []
+                    fresh = {(start, end) for start, end, source in spans if isinstance(source, Fresh)}
                     for start, end in ranges:
-                        data, spans = bytearray(end - start), inode.sources.within(start, end)
+                        data = bytearray(end - start)
                         await read_at(fd, memoryview(data)[: max(inode.size - start, 0)], start)
-                        own_bytes = sum(high - low for low, high, source in spans if _is_own(source))
-                        answers.append((data, own_bytes == len(data)))
+                        answers.append((data, (start, end) in fresh or _is_all_own(inode.sources, start, end)))
             finally:
                 os.close(fd)
         return answers
@@ -365,6 +376,10 @@ def _joined(pieces: Iterable[Piece]) -> list[Piece]:
     for file_id, start, end in pieces:
         files[file_id].set(max(start, 0), end, None)
     return [(file_id, start, end) for file_id, spans in files.items() for start, end, _ in spans.within()]
+
+
+def _is_all_own(sources: Spans[Source], start: int, end: int) -> bool:
+    return sum(high - low for low, high, source in sources.within(start, end) if _is_own(source)) == end - start
 
 
 def _is_own(source: Source) -> bool:

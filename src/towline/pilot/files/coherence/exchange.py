@@ -39,6 +39,7 @@ _MAX_UNSETTLED_BYTES = 4 << 20  # beyond this the log is left to fill, and proce
 _MAX_UNSETTLED_BYTES_OF_ALL = 64 << 20
 _BATCHES_PER_REPORT = 16  # or one for each node, if that is more
 _MOST_TO_FETCH = 8  # batches under way that each cost another node a round trip; more changes then gather in the log
+_MOST_WITH_ROWS = 2  # likewise for batches with rows, which cost each node the same however many they have
 _CHANGES_PER_TURN = 32  # of the lock on names, and of the event loop
 _WRITES_AT_ONCE = 64  # to one file, which count as one change
 _NAMES_AT_ONCE = 64  # of files that are made in one directory, or removed from it
@@ -65,6 +66,7 @@ class Exchange:
         self._header = replica.file_table.header
         self._header.node = self.node
         self._unsettled: deque[int] = deque()  # the size of each batch
+        self._with_rows = deque[int](maxlen=_MOST_WITH_ROWS)  # for the last such flushes, `_sent` after each
         self._sent = self._count_sent = self._unsettled_bytes = 0
         self._progress, self._applied = Wakeup(), Wakeup()
         self._wires: dict[int, Wire] = {}
@@ -125,7 +127,7 @@ class Exchange:
             await self._rung.wait()
             self._rung.clear()
             await self.wait_for_room()
-            await self._progress.until(lambda: len(self._unfetched.sent) < _MOST_TO_FETCH)
+            await self._progress.until(lambda: len(self._unfetched.sent) < _MOST_TO_FETCH and not self._is_ahead)
             header.doorbell = Doorbell.IF_URGENT
             if self.flush():
                 timer = loop.call_later(_ALONE_PACE_S if self.nodes == 1 else _QUIET_PACE_S, self.ring)
@@ -136,6 +138,10 @@ class Exchange:
                 header.doorbell = Doorbell.ALWAYS
                 await asyncio.sleep(0)  # a system call, after which a process either sees the doorbell or has logged
                 self.flush()
+
+    @property
+    def _is_ahead(self) -> bool:
+        return len(self._with_rows) == _MOST_WITH_ROWS and self._with_rows[0] > self._sent - len(self._unsettled)
 
     async def wait_for_room(self) -> None:
         await self._progress.until(lambda: self._unsettled_bytes < self._room_bytes)
@@ -163,6 +169,8 @@ class Exchange:
                     self.send(Batch(self.node, count, encoded, dropped=self._dropped))
             self._count_sent, self._dropped = count, []
             self._unfetched.on_sent(changes, self._sent)
+            if any(isinstance(change, Wrote) and change.rows for change in changes):
+                self._with_rows.append(self._sent)
         return bool(changes)
 
     async def settle(self) -> None:

@@ -37,6 +37,7 @@ from towline.pilot.files.replica.model import (
     is_changed_input,
 )
 from towline.pilot.files.replica.replica import Replica
+from towline.pilot.files.replica.rows import rows_of
 from towline.pilot.files.replica.sought import Sought
 from towline.pilot.files.replica.spans import END, Spans
 from towline.protocol.base import Digest
@@ -48,6 +49,7 @@ from towline.store.paged.tree import PagedTree
 from towline.store.tree import TREE_VERSION, File
 
 _SET_ASIDE_BYTES = 1 << 20  # at least, so that a run of small writes asks once
+_ROW_BYTES, _ROWS_AT_ONCE = 16 << 10, 256
 _FILES_PER_TURN = 256
 _MOST_WAITING_RECORDS = 8192  # for their chunk to be finished
 UNSTORED_PATIENCE_S, STALLED_PATIENCE_S = 2.0, 20.0
@@ -197,19 +199,23 @@ class FrozenFiles:
         self._in_place[file_id].clear(start, end)
         return True
 
-    async def _read(self, file_id: int, start: int, into: memoryview) -> None:
-        end, needed = start + len(into), self.in_place(file_id)
+    async def _read(self, file_id: int, parts: Sequence[tuple[int, memoryview]]) -> None:
+        """Each part is a start, and room for the bytes from there on."""
+        needed = self.in_place(file_id)
         fd = await self._replica.open(file_id, os.O_RDONLY)
         try:
             async with self._reading:
                 self._require_whole()
                 self._note_progress()
-                for low, high, _ in needed.within(start, end):
-                    await read_at(fd, into[low - start : high - start], low)
-                needed.clear(start, end)
-                for low, high, shift in self._aside.get(file_id, Spans()).within(start, end):
-                    assert self._spool
-                    await read_at(self._spool.fileno(), into[low - start : high - start], low + shift)
+                aside = self._aside.get(file_id)
+                for start, into in parts:
+                    end = start + len(into)
+                    for low, high, _ in needed.within(start, end) if aside else [(start, end, None)]:
+                        await read_at(fd, into[low - start : high - start], low)
+                    for low, high, shift in aside.within(start, end) if aside else ():
+                        assert self._spool
+                        await read_at(self._spool.fileno(), into[low - start : high - start], low + shift)
+                needed.clear_rows(rows_of(edge for start, into in parts for edge in (start, start + len(into))))
         except EOFError:
             raise Unseen(self._replica.model.path(file_id), "truncated") from None
         finally:
@@ -311,13 +317,26 @@ class FrozenFiles:
                 continue
             ranges = Spans.of((piece.offset, piece.offset + piece.length, None) for piece in pieces)
             self._in_place.setdefault(record.id, ranges)
-            for first, end, _ in ranges.within():
-                for start in range(first, end, MAX_CHUNK_BYTES):
-                    room = await packer.room_for(record.id, start, min(end - start, MAX_CHUNK_BYTES))
-                    await self._read(record.id, start, room)
+            for are_rows, run in itertools.groupby(ranges.within(), lambda span: span[1] - span[0] <= _ROW_BYTES):
+                await (self._put_rows if are_rows else self._put_long)(record.id, list(run), packer)
             del self._in_place[record.id]
             self._finished.add(record.id)
             if count % _FILES_PER_TURN == 0:
+                await asyncio.sleep(0)
+
+    async def _put_long(self, file_id: int, ranges: Sequence[tuple[int, int, None]], packer: Packer) -> None:
+        for first, end, _ in ranges:
+            for start in range(first, end, MAX_CHUNK_BYTES):
+                room = await packer.room_for(file_id, start, min(end - start, MAX_CHUNK_BYTES))
+                await self._read(file_id, [(start, room)])
+
+    async def _put_rows(self, file_id: int, ranges: Sequence[tuple[int, int, None]], packer: Packer) -> None:
+        """Opening the file for each would cost more than a copy does."""
+        for some in batches(ranges, _ROWS_AT_ONCE):
+            await self._read(file_id, parts := [(start, memoryview(bytearray(end - start))) for start, end, _ in some])
+            for start, data in parts:
+                (await packer.room_for(file_id, start, len(data)))[:] = data
+            if len(parts) == _ROWS_AT_ONCE:
                 await asyncio.sleep(0)
 
     async def _build_on(self, draft: Draft) -> None:

@@ -3,7 +3,12 @@
 `time_ns` is when a change was made. It is later than that of every change to the same file that its node knew of.
 """
 
+from collections.abc import Iterable
+
 import msgspec
+
+from towline.pilot.files.replica.rows import Rows, bytes_in, each_of
+from towline.pilot.files.replica.spans import Spans, V
 
 
 class _Change(msgspec.Struct, array_like=True, tag=True, gc=False):
@@ -48,6 +53,20 @@ class Wrote(_Change):
     data: bytes = b""  # all of them or none: a small file costs less to send along than to fetch
     appended: bool = False  # with O_APPEND
     by_model: bool = False  # by a process that has called MPI_Init
+    rows: Rows = b""  # if any, only these parts of the range. They are not appended, and have no `data`
+
+    def ranges(self) -> Iterable[tuple[int, int]]:
+        return each_of(self.rows) if self.rows else [(self.start, self.end)]
+
+    @property
+    def size_bytes(self) -> int:
+        return bytes_in(self.rows) if self.rows else self.end - self.start
+
+    def set_in(self, spans: Spans[V], value: V) -> None:
+        spans.set_rows(self.rows, value) if self.rows else spans.set(self.start, self.end, value)
+
+    def clear_in(self, spans: Spans[V]) -> None:
+        spans.clear_rows(self.rows) if self.rows else spans.clear(self.start, self.end)
 
 
 class Resized(_Change):

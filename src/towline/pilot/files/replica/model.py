@@ -271,26 +271,30 @@ class Model:
             self.stand_ins.remove(change.id)
             self.on_stand_in_changed(self.path(change.id))
         for changed in self.watched.get(change.id, ()) if self.watched else ():
-            changed.set(*((change.start, change.end) if isinstance(change, Wrote) else (change.size, END)), None)
+            change.set_in(changed, None) if isinstance(change, Wrote) else changed.set(change.size, END, None)
         if first < inode.size:
             inode.undone_ns = earlier_ns
         elif first > inode.size:
             inode.may_have_holes = True
             inode.is_reserved |= isinstance(change, Wrote) and change.start == change.end
         if isinstance(change, Wrote):
-            for start, end in [(change.start, change.end)] if parts is None else parts:
+            if parts is None:
+                change.set_in(inode.sources, source)
+            for start, end in parts or ():
                 inode.sources.set(start, end, source)
+            size_bytes = change.size_bytes
             if self.written_here is not None and isinstance(source, Fresh):
-                self.written_here[change.id] += change.end - change.start
+                self.written_here[change.id] += size_bytes
             if change.end > inode.size:
+                inode.may_have_holes |= bool(change.rows)
                 inode.size = change.end
             inode.is_rewritten |= not change.appended
-            self.log.note_written(inode, change.end - change.start)
+            self.log.note_written(inode, size_bytes)
             if self.counted.period:
                 inode.counted = inode.counted or Spans()
-                inode.counted.set(change.start, change.end, self.counted.period_of(change))
+                change.set_in(inode.counted, self.counted.period_of(change))
             elif inode.counted:
-                inode.counted.clear(change.start, change.end)
+                change.clear_in(inode.counted)
         else:
             for start, end in [(change.size, END)] if parts is None else parts:
                 inode.sources.clear(start, end)

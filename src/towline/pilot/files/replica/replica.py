@@ -133,7 +133,7 @@ class Replica:
             self._take_records(part)
 
     def _take_records(self, records: Sequence[Record]) -> None:
-        changes, any_untimed = changes_from(records, self.slots, self.mapped_elsewhere)
+        changes, any_untimed = changes_from(records, self.slots, self.mapped_elsewhere, self.uses.sights.appending)
         self.uses.note_reads(records)
         touched = self.uses.touched_while_empty(records)
         self.take(changes, show=any_untimed)
@@ -165,7 +165,7 @@ class Replica:
         """In a file that Fortran has opened at its end. There `endfile` sets the size that the file has already."""
         size = self.model.inodes[change.id].size
         if isinstance(change, Wrote):
-            change.appended |= change.start == size
+            change.appended |= change.start == size and not change.rows
         elif isinstance(change, Resized) and 0 < change.size == size:
             return Wrote(change.id, size, size, change.time_ns, appended=True)
         return change
@@ -192,7 +192,7 @@ class Replica:
         if self.file_table.header.has_late_errors:
             self.unsynced.add(change.id)
         if missing := self.missing.get(change.id):
-            missing.clear(*_range_of(change))
+            change.clear_in(missing) if isinstance(change, Wrote) else missing.clear(change.size)
             self._flag_missing(change.id)
         if not self._is_alone:
             self._unconfirmed.add(change)
@@ -305,7 +305,7 @@ class Replica:
     def change_deferred(self, change: Wrote | Resized, origin: int) -> None:
         self.model.change_content(change, AtNode(origin))
         if isinstance(change, Wrote) and change.start < change.end:
-            self._mark_missing(change.id, change.start, change.end)
+            change.set_in(self._missing_of(change.id), UNASKED)
         elif isinstance(change, Resized) and (missing := self.missing.get(change.id)):
             missing.clear(change.size)
             if not missing:
@@ -436,8 +436,13 @@ class Replica:
         self, change: Wrote | Resized, source: AtNode, inode: Inode, fd: int, preserve: Preserve
     ) -> None:
         own, size = self._unconfirmed.of(inode.id), inode.size
-        parts = own.untouched(*_range_of(change)) if own else [_range_of(change)]
-        for start, end in parts:
+        parts = None
+        if isinstance(change, Wrote) and change.rows and not (own and own.overlaps(change.rows)):
+            change.set_in(self._missing_of(inode.id), UNASKED)
+        else:
+            ranges = change.ranges() if isinstance(change, Wrote) else [(change.size, END)]
+            parts = [part for each in ranges for part in (own.untouched(*each) if own else [each])]
+        for start, end in parts or ():
             if isinstance(change, Resized):
                 await preserve(inode.id, start, end, fd)
                 self._mark_missing(inode.id, start, min(end, size))
@@ -453,10 +458,13 @@ class Replica:
         if own:
             inode.size = own.size_after(inode.size, size)
 
-    def _mark_missing(self, file_id: int, start: int, end: int) -> None:
+    def _missing_of(self, file_id: int) -> Spans[int]:
         if file_id not in self.missing:
             self.missing[file_id] = Spans()
-        self.missing[file_id].set(start, end, UNASKED)
+        return self.missing[file_id]
+
+    def _mark_missing(self, file_id: int, start: int, end: int) -> None:
+        self._missing_of(file_id).set(start, end, UNASKED)
 
     def mark_unasked(self, file_id: int) -> None:
         """All of the file's content counts as missing, and no fetch that is under way may bring it."""
@@ -653,10 +661,6 @@ class Replica:
     def try_open(self, file_id: int, flags: int) -> int | None:
         path = self.model.path(file_id) + (b"/" if file_id == WORK else b"")  # which may be reached through a link
         return open_if_same(self.root_fd, path, flags, self.entry(file_id).inode)
-
-
-def _range_of(change: Wrote | Resized) -> tuple[int, int]:
-    return (change.start, change.end) if isinstance(change, Wrote) else (change.size, END)
 
 
 def _parents(change: NameChange) -> tuple[int, ...]:
