@@ -27,6 +27,7 @@ import socket
 import struct
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 from towline.host.tasks import Tasks, for_each
 from towline.net.sockets import answer_datagram
@@ -34,6 +35,7 @@ from towline.pilot.contracts import NodeContext
 from towline.pilot.process.pids import rank_of
 from towline.pilot.software.bundles import BundleFiles, read_settings, read_software, read_submitter
 from towline.pilot.software.first_release import FirstStarter
+from towline.pilot.software.followers import Followers
 from towline.pilot.software.in_python import prepare_pythons
 from towline.pilot.software.left_behind import CannotShow, LeftBehind, Misled, NotBrought
 from towline.pilot.software.links import SHARED_LINKS
@@ -77,6 +79,12 @@ _RESTORED_AT_ONCE = 16
 _PROGRAMS_ERRORS = (errno.EACCES, errno.ELOOP, errno.ENAMETOOLONG, errno.ENOTDIR)  # any other is this node's fault
 
 
+class _Asker(NamedTuple):
+    question: list[str]
+    address: bytes
+    pid: int
+
+
 class JobSoftware:
     """`stable` turns a path below one of `roots` into one that any process can open on any node."""
 
@@ -91,6 +99,8 @@ class JobSoftware:
         self._tasks = Tasks(lambda error: context.break_off(f"the job's software could not be fetched: {error}"))
         self._kept = dict.fromkeys(_MOST_KEPT, 0)
         self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+        ranks = len(context.launch.nodes[context.node].ranks) if context.launch.nodes else 1
+        self._followers = Followers(ranks, self._reply, self._answer_alone)
         self._job_root = roots.get("job", context.data_dir)
         if context.launch.spec.batch:
             offer_on_path(run_dir)
@@ -208,12 +218,21 @@ class JobSoftware:
                 _MAX_QUESTION_BYTES, socket.CMSG_SPACE(_CREDENTIALS.size)
             )
             pid, _, _ = _CREDENTIALS.unpack(credentials)
-            self._tasks.start(self._answer(os.fsdecode(question).split("\0")[:-1], sender, pid))
+            match asker := _Asker(os.fsdecode(question).split("\0")[:-1], sender, pid):
+                case (["path", key, _, _, _, *_], _, _):
+                    if not self._followers.follows(key, asker):
+                        self._tasks.start(self._answer(asker, key))
+                case _:
+                    self._answer_alone(asker)
 
-    async def _answer(self, question: list[str], sender: bytes, pid: int) -> None:
-        slow = asyncio.get_running_loop().call_later(_WARN_AFTER_S, self._warn, question)
+    def _answer_alone(self, asker: _Asker) -> None:
+        self._tasks.start(self._answer(asker))
+
+    async def _answer(self, asker: _Asker, leads: str | None = None) -> None:
+        """`leads` is the question's key, if others may follow."""
+        slow = asyncio.get_running_loop().call_later(_WARN_AFTER_S, self._warn, asker.question)
         try:
-            answer = await self._decide(question, pid)
+            answer = await self._decide(asker.question, asker.pid)
         except CannotShow as error:
             self._context.fail(str(error))
             return  # no answer: the process waits until it is killed, and never sees the file as absent
@@ -222,7 +241,13 @@ class JobSoftware:
                 raise
             answer = f"{_ERROR}{error.errno}"
         slow.cancel()
-        answer_datagram(self._socket, os.fsencode(answer + "\0"), sender)
+        self._reply(asker, answer)
+        if leads is not None:
+            self._followers.on_answered(leads, answer)
+
+    def _reply(self, asker: _Asker, answer: str) -> None:
+        if self._socket.fileno() >= 0:
+            answer_datagram(self._socket, os.fsencode(answer + "\0"), asker.address)
 
     def _warn(self, question: list[str]) -> None:
         if self._socket.fileno() >= 0:
@@ -338,6 +363,7 @@ class JobSoftware:
         if self._may_keep("path"):
             with contextlib.suppress(OSError):  # another process asked too, or the answer is too long for a link
                 (self._context.run_dir / _ANSWERS / key).symlink_to(answer)
+                self._followers.on_kept(key)
 
     def _may_keep(self, kind: str) -> bool:
         self._kept[kind] += 1

@@ -22,6 +22,7 @@ from towline.store.tree import MAX_PATH_BYTES, SubmitterPaths, follow_links, is_
 SHOWN_SCRATCH = b"/proc/thread-self/fd/800/scratch"
 MOUNTS_TABLE = b".mounts"
 COPY = b"submitter"
+_MOST_PLACES = 1024
 
 _HEADER = packer(native.MountsHeader, "count reverse_count inode_count")
 _ROW = packer(native.Mount, "kind is_fixed shown_at shown_bytes real_at real_bytes")
@@ -50,6 +51,7 @@ class Mounts:
         self._copy = self._root + b"/" + COPY
         self._rows: dict[bytes, _Row] = {}
         self._own: list[bytes] = []
+        self._places: dict[bytes, bytes] = {}  # what `_on_disk` has given. Each path's parents are asked for too
         if paths is None:
             return
         rows, copy = self._rows, SHOWN_ROOT + b"/" + COPY
@@ -135,6 +137,13 @@ class Mounts:
 
     def _on_disk(self, shown: bytes) -> bytes | None:
         """For a path in a mount, of which scratch is one. Links and `..` are not resolved."""
+        if (place := self._places.get(shown)) is None:
+            if len(self._places) >= _MOST_PLACES:
+                self._places.clear()
+            place = self._places[shown] = self._find_on_disk(shown) or b""
+        return place or None
+
+    def _find_on_disk(self, shown: bytes) -> bytes | None:
         for scratch in (SHOWN_SCRATCH, SHOWN_ROOT + b"/scratch"):
             if self.paths and is_within(shown, scratch):
                 return self._root + b"/scratch" + shown.removeprefix(scratch)
