@@ -13,6 +13,8 @@ import sys
 import tempfile
 from pathlib import Path
 
+import numpy as np
+
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
 
 from tests.support.lab import running_lab, site, trace
@@ -71,6 +73,21 @@ async def compare(scratch, inputs, cases, repeats):
                     )
                     cells.append(f"{phase} {spread(mine)} {statistics.median(mine) / statistics.median(stock):.2f}x")
                 print(f"  {where:9}  {'  '.join(cells)}", flush=True)
+
+
+async def wide(scratch, inputs, arguments, widths, repeats):
+    """One rank on each node, beside stock's four."""
+    async with Rig(scratch / "rig") as rig:
+        nodes = await rig.add_nodes(*"a" * max(widths))
+        for width in (0, *widths):
+            runs = [
+                await run_towline(rig, nodes[:width], inputs, arguments, width)
+                if width
+                else run_stock(inputs, arguments)
+                for _ in range(repeats)
+            ]
+            cells = (f"{phase} {spread([run[phase] for run in runs])} ms" for phase in runs[0])
+            print(f"{' '.join(arguments)}, {f'{width} nodes' if width else 'stock'}: {'; '.join(cells)}", flush=True)
 
 
 async def calls(scratch, inputs, repeats):
@@ -148,26 +165,45 @@ def submitted(scratch, inputs, counts, repeats):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    cases = ["small", "large", "calls", "names", "churn", "rows", "memory", "pause", "steps", "submitted"]
+    cases = [
+        "small",
+        "large",
+        "calls",
+        "names",
+        "churn",
+        "rows",
+        "opens",
+        "reread",
+        "memory",
+        "pause",
+        "steps",
+        "submitted",
+    ]
     parser.add_argument("case", choices=cases)
     parser.add_argument("--repeats", type=int, default=5)
     parser.add_argument("--gigabytes", type=int, default=10, help="for `pause`; it needs twice that of free disk")
     parser.add_argument("--kib", type=int, nargs="+", default=[1024, 64, 4], help="for `large`: the sizes of a write")
     parser.add_argument("--counts", type=int, nargs="+", default=[10_000, 80_000], help="of files, rounds or rows")
+    parser.add_argument("--nodes", type=int, nargs="+", help="widths, in the place of four ranks on one node and two")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as name:
         scratch = Path(name)
         (inputs := scratch / "inputs").mkdir()
         source = PROGRAMS / ("path_calls.c" if args.case == "calls" else "files.c")
         subprocess.run(["mpicc.mpich", "-O2", source, "-o", inputs / "files"], check=True)
-        if args.case == "calls":
+        if args.case == "reread":
+            np.arange(32 << 20).tofile(inputs / "forcing")
+        if args.nodes:
+            for count in args.counts:
+                asyncio.run(wide(scratch / str(count), inputs, [args.case, str(count)], args.nodes, args.repeats))
+        elif args.case == "calls":
             asyncio.run(calls(scratch, inputs, args.repeats))
         elif args.case == "small":
             asyncio.run(compare(scratch, inputs, {"2,000 files of 4 KiB": ["small", "2000"]}, args.repeats))
         elif args.case == "large":
             cases = {f"1 GiB in writes of {kib} KiB": ["large", str(1 << 30), str(kib << 10)] for kib in args.kib}
             asyncio.run(compare(scratch, inputs, cases, args.repeats))
-        elif args.case in ("names", "churn", "rows"):
+        elif args.case in ("names", "churn", "rows", "opens", "reread"):
             cases = {f"{args.case} {count:,}": [args.case, str(count)] for count in args.counts}
             asyncio.run(compare(scratch, inputs, cases, args.repeats))
         elif args.case == "memory":

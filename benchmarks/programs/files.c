@@ -5,6 +5,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -119,6 +120,30 @@ static void rows(long count) {
     lap("read");
 }
 
+/* As HDF5 does, every rank takes a shared lock each time that it opens one file. */
+static void opens(long count) {
+    if (!rank) put_small(0);
+    lap(0), get_small(0), lap(0);
+    for (long i = 0; i < count; i++, MPI_Barrier(MPI_COMM_WORLD)) {
+        int fd = open_numbered(0, O_RDONLY);
+        CHECK(!flock(fd, LOCK_SH | LOCK_NB) && read(fd, words, 16) == 16 && words[1] == 1);
+        close(fd);
+    }
+    lap("opens");
+}
+
+/* Each rank reads 4 MiB of its own quarter of the input again and again. Each word of that holds its index. */
+static void reread(long count) {
+    enum { QUARTER_BYTES = 64 << 20, READ_BYTES = 8 << 10 };
+    int fd = open("forcing", O_RDONLY);
+    for (long pass = 0; pass <= count; pass++) {
+        for (long at = rank % 4 * QUARTER_BYTES; at % QUARTER_BYTES < 4 << 20; at += READ_BYTES)
+            CHECK(pread(fd, words, READ_BYTES, at) == READ_BYTES && words[0] == at / 8);
+        if (!pass) lap(0);
+    }
+    lap("again");
+}
+
 /* Steps of 40 ms with one exchange each. The last rank uses a file in every step. */
 static void steps(const char *habit, long count) {
     for (long step = 0; step < count; step++) {
@@ -148,6 +173,8 @@ int main(int argc, char **argv) {
     if (!strcmp(argv[1], "names")) names(atol(argv[2]));
     if (!strcmp(argv[1], "churn")) churn(atol(argv[2]));
     if (!strcmp(argv[1], "rows")) rows(atol(argv[2]));
+    if (!strcmp(argv[1], "opens")) opens(atol(argv[2]));
+    if (!strcmp(argv[1], "reread")) reread(atol(argv[2]));
     if (!strcmp(argv[1], "steps")) steps(argv[2], atol(argv[3]));
     if (!strcmp(argv[1], "fill")) { /* then waits to be cut */
         for (long i = rank; i < atol(argv[2]); i += ranks) put_small(i);

@@ -5,7 +5,8 @@ import asyncio
 import pytest
 
 from towline.client.looking import read_whole
-from towline.pilot.files.coherence import unlinked
+from towline.host.layouts.files import QUIET
+from towline.pilot.files.coherence import exchange, unlinked
 from towline.protocol.base import Incarnation, Refusal
 from towline.protocol.looking import MAX_READ_BYTES, ReadFile
 
@@ -51,3 +52,24 @@ async def test_a_file_is_read_in_one_version_or_not_at_all(job, monkeypatch, nod
     async with asyncio.timeout(20):  # content that is on its way from the other node holds a pin too
         while job.spaces[0]._replica.pins or job.spaces[0]._replica.model.watched:
             await asyncio.sleep(0.01)
+
+
+async def test_a_wide_jobs_log_is_sent_when_its_owner_looks_and_not_at_each_change_elsewhere(job, monkeypatch):
+    monkeypatch.setattr(exchange, "_QUIET_BATCHES_A_SECOND", 1e-6)
+    monkeypatch.setattr(exchange, "_SLOWEST_PACE_S", 1e6)
+    first, second = await job.start(2)
+    sender = job.spaces[1]._exchange
+    await second("fd = os.open('log', os.O_CREAT | os.O_WRONLY)")
+    log = job.spaces[1]._replica.entry(job.spaces[1].inode_at(job.spaces[1].cwd / "log").id)
+    while not log.flags & QUIET:
+        await second("os.pwrite(fd, b'1', 0)")
+        await job.spaces[1].flush()
+    for step in range(10):
+        await second("os.write(fd, b'2')")
+        await first("Path(name).touch()", name=str(step))
+        await job.spaces[0].flush()
+        if not step:
+            sent = sender._sent
+    assert sender._sent - sent < 5
+    while (await Owner(job).read(b"log", 0)).data != b"2" * 10:
+        await asyncio.sleep(0.05)

@@ -109,9 +109,9 @@ class Workspace:
         replica.deferred.is_allowed = self._all_ask
         cuts = self._cuts = Cuts(context, replica, self._on_error)
         content = self._content = Content(context, replica, cuts.preserve, tasks)
-        self.looking, self.puts = Looking(replica, content), Puts(context, replica, content, cuts.sought)
         self.unread = content.unread
         exchange = self._exchange = Exchange(context, replica, content, cuts.preserve, tasks)
+        self.looking, self.puts = Looking(replica, content, exchange), Puts(context, replica, content, cuts.sought)
         self.dropping = Dropping(context.launch.spec, replica, tasks)
         self._token = TokenHolder(replica, exchange, tasks)
         self._outside = Outside(context, root, exchange)

@@ -1,6 +1,7 @@
 """Keeps this node's replica in step with the others, and shows the ranks how far it is (native/files/stamp.h)."""
 
 import asyncio
+import math
 from collections import deque
 from collections.abc import Awaitable, Callable, Mapping
 from typing import TypeVar
@@ -23,6 +24,7 @@ from towline.pilot.files.replica.changes import (
     Removed,
     Resized,
     Touched,
+    Wanted,
     Wrote,
     decode_changes,
     encode_changes,
@@ -44,6 +46,7 @@ _CHANGES_PER_TURN = 32  # of the lock on names, and of the event loop
 _WRITES_AT_ONCE = 64  # to one file, which count as one change
 _NAMES_AT_ONCE = 64  # of files that are made in one directory, or removed from it
 _URGENT_PACE_S, _ALONE_PACE_S, _QUIET_PACE_S = 0.001, 0.02, 1.0
+_QUIET_BATCHES_A_SECOND, _SLOWEST_PACE_S = 8, 20.0  # of all nodes together, since each node applies them all
 
 _Naming = TypeVar("_Naming", Created, Removed)
 
@@ -74,6 +77,9 @@ class Exchange:
         self._room_bytes = min(_MAX_UNSETTLED_BYTES, _MAX_UNSETTLED_BYTES_OF_ALL // self.nodes)
         self._dropped: list[int] = []  # for the next batch
         self._changes_in_turn, self._is_wide = 0, self.nodes > MOST_EAGER_NODES
+        self._quiet_pace_s = min(max(_QUIET_PACE_S, self.nodes / _QUIET_BATCHES_A_SECOND), _SLOWEST_PACE_S)
+        self._gathering: asyncio.Task[None] | None = None
+        self._gathered_s = -math.inf  # when that began
         self._unshown: set[int] = set()  # directories whose new times processes have yet to be shown
 
     def start(self, on_note: Callable[[Note], None], on_change: Callable[[Change, int], Awaitable[None]]) -> None:
@@ -120,6 +126,13 @@ class Exchange:
     def ring(self) -> None:
         self._rung.set()
 
+    def _ring_for_outbox(self) -> None:
+        """In a wide job, writes that no message waits for keep their pace, or one node's batch would set off all."""
+        outbox = self._replica.outbox
+        may_wait = self._quiet_pace_s > _QUIET_PACE_S and self._header.changes == self._count_sent
+        if outbox and not (may_wait and len(outbox) < _BATCH_CHANGES and all(type(each) is Wrote for each in outbox)):
+            self.ring()
+
     async def _watch_log(self) -> None:
         """Sleeps until a process rings. While changes keep coming, only those that messages wait for may ring."""
         header, loop = self._replica.file_table.header, asyncio.get_running_loop()
@@ -130,7 +143,7 @@ class Exchange:
             await self._progress.until(lambda: len(self._unfetched.sent) < _MOST_TO_FETCH and not self._is_ahead)
             header.doorbell = Doorbell.IF_URGENT
             if self.flush():
-                timer = loop.call_later(_ALONE_PACE_S if self.nodes == 1 else _QUIET_PACE_S, self.ring)
+                timer = loop.call_later(_ALONE_PACE_S if self.nodes == 1 else self._quiet_pace_s, self.ring)
                 await asyncio.sleep(_URGENT_PACE_S)
                 await self._rung.wait()
                 timer.cancel()
@@ -184,6 +197,16 @@ class Exchange:
         self.flush(Echo(0))
         await self.settle()
 
+    async def gather(self) -> None:
+        """For the job's owner, who is to be about a second behind also in a wide job. A silent node is not awaited."""
+        if self._quiet_pace_s <= _QUIET_PACE_S or not (self._wires and self._replica.is_laid_out):
+            return
+        now_s = asyncio.get_running_loop().time()
+        if not self._gathering or (self._gathering.done() and now_s > self._gathered_s + _QUIET_PACE_S):
+            self.flush(Wanted(0))
+            self._gathering, self._gathered_s = self._tasks.start(self.settle()), now_s
+        await asyncio.wait([self._gathering], timeout=max(self._gathered_s + _QUIET_PACE_S - now_s, 0))
+
     async def wait_until_fetched(self, file_id: int, start: int, end: int) -> None:
         if self._unfetched.overlaps(file_id, start, end):
             await self.round_trip()
@@ -212,8 +235,7 @@ class Exchange:
                 self._unsettled_bytes -= self._unsettled.popleft()
                 await self._unfetched.on_settled(self._sent - len(self._unsettled))
                 self._progress.notify()
-                if self._replica.outbox:
-                    self.ring()
+                self._ring_for_outbox()
             elif isinstance(note, Batch):
                 header.batches_begun += 1
                 if note.origin == self.node:
@@ -227,8 +249,7 @@ class Exchange:
                 header.batches_applied += 1
                 self._applied.notify()
                 self._replica.early_bytes.release()
-                if self._replica.outbox:  # applying the batch has drained this node's log
-                    self.ring()
+                self._ring_for_outbox()  # applying the batch has drained this node's log
             else:
                 self._on_note(note)
 
@@ -281,6 +302,8 @@ class Exchange:
                 self.kept_current.on_applied(change)
             elif isinstance(change, Touched):
                 await replica.apply_touch(change)
+            elif isinstance(change, Wanted):
+                self.flush()
             else:
                 await self._on_change(change, origin)
         return False

@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
 from towline.pilot.files.coherence.content import Content
+from towline.pilot.files.coherence.exchange import Exchange
 from towline.pilot.files.errors import NoLongerInPlace, readable
 from towline.pilot.files.owner import sights
 from towline.pilot.files.replica.disk import read_at
@@ -32,8 +33,8 @@ class _Held(NamedTuple):
 
 
 class Looking:
-    def __init__(self, replica: Replica, content: Content) -> None:
-        self._replica, self._content = replica, content
+    def __init__(self, replica: Replica, content: Content, exchange: Exchange) -> None:
+        self._replica, self._content, self._exchange = replica, content, exchange
         self._held: dict[Caller, _Held] = {}
         self._step_began_ns = 0
         self.on_sights: Callable[[list[Sight]], None] = lambda shown: None  # before they are shown
@@ -41,6 +42,7 @@ class Looking:
     async def answer(self, request: ListFiles | ReadFile, caller: Caller) -> list[Listed] | FilePiece:
         if isinstance(request, ReadFile) and request.holding == "go on":
             return await self._go_on(request, caller)
+        await self._exchange.gather()
         model = self._replica.model
         try:
             inode = await self._find(request.path)
@@ -80,6 +82,7 @@ class Looking:
         self._step_began_ns = self._replica.model.latest_ns
 
     async def has_come_to(self, sight: Sight) -> bool:
+        await self._exchange.gather()
         if self._replica.root_fd < 0:
             return False
         model = self._replica.model

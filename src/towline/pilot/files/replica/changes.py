@@ -128,6 +128,10 @@ class Echo(_Change):
     """Changes nothing. Its sender only waits until all nodes have applied it. `id` is 0."""
 
 
+class Wanted(_Change):
+    """Each node is to send what it has written to the files that it has claimed. `id` is 0."""
+
+
 class ProgramNews(_Change):
     """About whether this file is being run."""
 
@@ -153,7 +157,7 @@ class Stuck(_Change):
 NameChange = Created | Linked | Removed | Renamed
 ContentChange = Wrote | Resized | Touched
 _AboutOutside = ReadOutside | SoughtInMemory | FoundInMemory | Echo | ProgramNews
-_AboutClaims = Claimed | Recalled | Released
+_AboutClaims = Claimed | Recalled | Released | Wanted
 Change = NameChange | ContentChange | _AboutClaims | Dropped | CountAnew | ShortOfRoom | Stuck | _AboutOutside
 
 encode_changes = msgspec.msgpack.Encoder().encode
