@@ -146,6 +146,7 @@ Each file records one decision: the problem, the options that were tried with th
 - [Many files: listing, removing, memory and pinned chunks](files-many.md)
 - [The pause at a cut: catch up before parking](files-pause.md)
 - [Small writes and small files](files-speed.md)
+- [Five kinds of file traffic that went through one thread](traffic-in-files.md)
 - [Many files: a proxy's memory, a restore, and the limit](idle-files.md)
 - [Making the loader take the library that the proxy chose](libraries-by-name.md)
 - [One library search for all of a node's ranks](library-searches.md)

@@ -1,0 +1,74 @@
+# Five kinds of file traffic that went through one thread
+
+A node's proxy is one Python thread. It took part in every reread, every lock, every import and every other node's write.
+Each change below was built and tried alone, and touches another kind of traffic.
+
+## Reading again
+
+A stale file's entry had room for one range that is here. Each read outside it asked the proxy, and moved the range away from the other ranks.
+
+| Option | Verdict |
+|---|---|
+| A bitmap for each file | Files have any size, and there may be two million. It needs an allocator in shared memory, and must be cleared at each change. |
+| Each process remembers what it was told | Every rank of a node asks once for each place, and the table would be in its images. |
+| **One hashed table of 4 MiB stretches, each tagged with the file's version** | A new version voids all of a file's stretches at no cost. A clash only costs a question. |
+
+The table lies behind the second part of the file table, since restored processes find that part by the size of the first.
+A node still fetches whole chunks of 4 MiB, which it must hash. So the first pass is no faster, and 80 nodes that read tiles still move 80 times the file.
+
+## Shared locks
+
+Only one node at a time could take locks on a file, even shared ones, and each probe was answered by all. HDF5 takes a shared lock at every open.
+
+The first plan gave all nodes the right from the start. But a restore takes its locks again without asking, and a job on one node never tells
+its proxy of them, so a cut would have had to list them. Now the first node that wants the right asks for all. The hub drops the
+others' requests meanwhile, the answers are summed up along the tree, and any probe for another kind of lock ends the right. Nothing is stored.
+
+- A refusal may rest on a lock that ended before the request, so it is followed by an ordinary probe.
+- A proxy tries a lock to see whether one is held. That was safe while no process could lock meanwhile. It now holds the entry's lock, or HDF5's
+  `LOCK_NB` could meet the trial.
+- The first lock on a file that the node has just made asks only the hub, which knows whether anybody else has asked. Two nodes can make one file at once, so the maker cannot decide alone.
+
+## Rows of one file
+
+Each write was a change that every node put into two lists of Python tuples, at 15 µs a node.
+
+| Option | Verdict |
+|---|---|
+| A record for a strided run | A tile's stride changes at each level, and an unstructured mesh has none. |
+| Only the writer keeps its extents | It alone would make a proxy's work flat, but a cut's record and its check between nodes would change. Not built. |
+| **A node's writes travel as one array, and are put off until somebody asks** | Any order of rows will do. They are then merged with numpy, 65,536 at most, so that the lease is renewed in time. |
+
+Rows that overlap this node's unconfirmed writes take the old path. A node has at most two batches of rows under way, since a batch costs each
+node the same however many it has.
+
+| Eight nodes in one process, 102,400 rows of 512 bytes, core-s, one run each on a busy machine | Writing | One node reads it | A cut |
+|---|---|---|---|
+| Before | 11.7 | 2.6 | 4.8 |
+| Rows in bulk | 0.84 | 3.3 | 5.6 |
+| A cut opens the file once for 256 rows, and a fetch searches once for 1,024 | 0.79 | 2.65 | 3.25 |
+
+**What stands in the way.** Each node still pays about 0.6 µs for every row of the job, and 3 µs at each cut, where it lists them all. Reading back is
+still row by row, at 25 µs. One fetch for a whole range, from all its writers, should take a fifth of that.
+
+Independent MPI-IO under MPICH is no faster, since ROMIO locks, reads and rewrites whole stretches. `romio_ds_write=disable` would turn that into rows. It was not
+made the default: a view with pieces of a few bytes would then take a system call for each, also on one node.
+
+## Imports
+
+Ranks run in step, so all missed the answer that was about to be kept: four ranks asked 12,577 questions about paths. Sharing the work alone would
+still cost a request for each. So those that repeat a question get the answer a little late, by a millisecond for each rank of the node and at most 20. The
+first is then ahead, and the others find the next answers without asking. With 16 ranks, 3,816 questions are worked out.
+
+**What stands in the way.** The first rank still asks about each path, and once more for each file's inode number, and 3,800 files are written one by one. Each `dlopen` costs every rank a question.
+Answering from the bundle's index in the rank needs the view's rules on links and on what stayed behind in C, and was not built.
+
+## A line of log, and a status file
+
+A node sent its log's lines once a second, and every node applied them. Worse, applying any batch drained a node's own log and sent that too. So if rank 0
+changed a file in each step, all nodes sent in each step. Above eight nodes, such writes now go at eight batches a second for the whole job, or at least every 20 s.
+When the owner looks with `ls` or `cat`, the first node asks all for theirs, and waits up to a second.
+
+A renamed status file still makes the next message wait for the receiver's proxy. Waiting at the next file call instead was weighed, and not built. A rank that
+passes a message on, as in any reduction, would have to pass on every stamp that it has not waited for, and a stamp has room for one node. Signals, shared memory
+and printed lines would need the same care.
