@@ -1,5 +1,6 @@
 """Marks each test with its tier, by its path. `scripts/test -m unit` is the quick run."""
 
+import gc
 import os
 import shutil
 from pathlib import Path
@@ -47,6 +48,11 @@ def tier_of(path):
 
 def pytest_itemcollected(item):
     item.add_marker(tier_of(item.path))
+
+
+def pytest_collection_finish():
+    """Each full collection would look at all tests and modules, and so stall some test for a third of a second."""
+    gc.freeze()
 
 
 @pytest.hookimpl(wrapper=True)

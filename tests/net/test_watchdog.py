@@ -28,7 +28,10 @@ def test_neither_an_idle_peer_nor_one_that_does_not_read_is_taken_for_gone():
         with contextlib.suppress(BlockingIOError):
             while True:
                 blocked.send(bytes(1 << 16))
-        assert select.select([idle, blocked], [], [], 7)[0] == []
+        poll = select.poll()  # `select` refuses descriptors above 1023, and earlier tests may have left so many open
+        for sock in (idle, blocked):
+            poll.register(sock, select.POLLIN)
+        assert poll.poll(7000) == []
 
 
 class Spanning:
