@@ -24,3 +24,5 @@ About 1,300 tests of stores, connections, images, proxies and whole jobs were th
 | Test | The right outcome on which it failed | Change |
 |---|---|---|
 | `site/test_ec2.py`, "loses its agent" | The worker gives up after its `orphan_s` of 5 s, before it has been handed its credential. | That is 25 s. It must still get its credential, and then end itself. |
+
+A second model read the changes to the first thirteen. Twelve are as strict. "Can never fit" now allows a later checkpoint, but only one that the quota allowed, so a store that ignored its quota still fails it.
