@@ -47,9 +47,10 @@ node the same however many it has.
 | Before | 11.7 | 2.6 | 4.8 |
 | Rows in bulk | 0.84 | 3.3 | 5.6 |
 | A cut opens the file once for 256 rows, and a fetch searches once for 1,024 | 0.79 | 2.65 | 3.25 |
+| One fetch takes 2 MiB from all its writers | 0.79 | 1.9 | 3.5 |
 
-**What stands in the way.** Each node still pays about 0.6 µs for every row of the job, and 3 µs at each cut, where it lists them all. Reading back is
-still row by row, at 25 µs. One fetch for a whole range, from all its writers, should take a fifth of that.
+**What stands in the way.** Each node still pays about 0.6 µs for every row of the job, and 3 µs at each cut, where it lists them all. A row that is read back
+still costs 20 µs, of which its writer's proxy spends about half. We had hoped for 5 from the last change.
 
 Independent MPI-IO under MPICH is no faster, since ROMIO locks, reads and rewrites whole stretches. `romio_ds_write=disable` would turn that into rows. It was not
 made the default: a view with pieces of a few bytes would then take a system call for each, also on one node.

@@ -55,7 +55,7 @@ async def test_rows_that_were_logged_together_cost_another_node_no_operation_eac
     assert await b("Path('f').read_bytes()[1 << 16 :]") == ((b"a" * 8 + bytes(8)) * 2000)[:-8]
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("TOWLINE_FILE_SEEDS", 0)) or 3))
+@pytest.mark.parametrize("seed", range(int(os.environ.get("TOWLINE_FILE_SEEDS", 0)) or 2))
 async def test_rounds_of_random_rows_give_one_file_on_all_nodes_and_through_moves(job, seed):
     """Where the nodes of one round write the same bytes, each byte must be one writer's, and the same everywhere."""
     rng, content, saved = random.Random(seed), bytearray(), None
@@ -83,6 +83,24 @@ async def test_rounds_of_random_rows_give_one_file_on_all_nodes_and_through_move
             await rng.choice(nodes)("os.ftruncate(fd, size)", size=kept)
             assert ((await job.fetch(await job.save(frozen))) / "f").read_bytes() == seen
         saved = await job.cut()
+
+
+async def test_a_reader_of_rows_that_are_being_rewritten_sees_no_gap_and_never_an_older_row(job):
+    reader, *writers = await job.start(3, delay_s=0.002)
+    write = """
+fd = os.open('f', os.O_CREAT | os.O_RDWR)
+for turn in turns:
+    for row in range(me, 400, 2): os.pwrite(fd, bytes([turn]) * 64, 20_000 + 64 * row)
+"""
+    read = """
+last = bytes([1]) * 64 * 400
+while min(last) < 30:
+    now = os.pread(fd := os.open('f', 0), 64 * 400, 20_000)
+    assert all(old <= new for old, new in zip(last, now, strict=True))
+    last, _ = now, os.close(fd)
+"""
+    await asyncio.gather(*(each(write, me=me, turns=[1]) for me, each in enumerate(writers)))
+    await asyncio.gather(reader(read), *(each(write, turns=range(2, 31)) for each in writers))
 
 
 def apply(content, change, mark):

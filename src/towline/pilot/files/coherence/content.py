@@ -7,8 +7,9 @@ import os
 from array import array
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from typing import cast
 
-from towline.host.tasks import Tasks, Wakeup
+from towline.host.tasks import Tasks, Wakeup, together
 from towline.net.channel import Channel
 from towline.net.link import Link
 from towline.pilot.contracts import NodeContext
@@ -27,10 +28,12 @@ from towline.store.datasets.addresses import ALL_PIECES, Address
 
 _PURPOSE = "file-content"
 _LOAD_BYTES, _LOAD_PIECES = MAX_CHUNK_BYTES, 1024
-_LOADS_AT_ONCE, _MANY_PIECES = 12, 64
+_LOADS_AT_ONCE, _MANY_PIECES, _MOST_BETWEEN = 12, 64, 24
 _SMALL_BYTES, _SMALL_FILES = 64 << 10, 128  # reading one small file brings this many others from the same node
 _MOST_SMALL_FILES = 400_000  # of all nodes, that are remembered for that. The oldest are forgotten
 _LEAST_AHEAD_BYTES, _MOST_AHEAD_BYTES = 1 << 20, 64 << 20
+_LONGEST_ROW_BYTES = 64 << 10
+_ROWS_BYTES = _LOAD_BYTES // 2  # rows that start in one such stretch are fetched together
 _RETRY_S = 0.005
 
 Piece = tuple[int, int, int]  # a file's id, and a range of it
@@ -152,7 +155,11 @@ class Content:
         earlier: asyncio.Task[None] | None = None
         by_holder: dict[Digest | int | None, dict[Piece, int]] = defaultdict(dict)  # piece -> its chunk's origin
         for file_id, start, end in ranges:
-            for piece, source in self._unasked(file_id, start, end):
+            unasked = self._unasked(file_id, start, end)
+            if not in_order and _are_rows(unasked):
+                self._request_rows(file_id, unasked)
+                continue
+            for piece, source in unasked:
                 by_holder[_holder(source)][piece] = source.origin if isinstance(source, InChunk) else 0
         for holder, pieces in by_holder.items():
             if isinstance(holder, str):  # the whole chunk comes anyway
@@ -173,6 +180,14 @@ class Content:
                 self._loading[number] = task = self._tasks.start(self._load(number, holder, load, earlier))
                 earlier = task if in_order else None
                 task.add_done_callback(functools.partial(self._on_loaded, number))
+
+    def _request_rows(self, file_id: int, unasked: list[tuple[Piece, Source | None]]) -> None:
+        """One fetch takes a stretch from all of its writers, so that it is noted and written in few pieces."""
+        for _, run in itertools.groupby(unasked, lambda each: each[0][1] // _ROWS_BYTES):
+            number, rows = next(self._numbers), {piece: cast(AtNode, source).node for piece, source in run}
+            self._replica.missing[file_id].set_rows(rows_of(edge for row in rows for edge in row[1:]), number)
+            self._loading[number] = task = self._tasks.start(self._load_rows(number, file_id, rows))
+            task.add_done_callback(functools.partial(self._on_loaded, number))
 
     def _on_loaded(self, number: int, _: object) -> None:
         del self._loading[number]
@@ -236,6 +251,23 @@ class Content:
                 if count % 32 == 0:
                     self._arrived.notify()
                     await asyncio.sleep(0)
+        await self._end_load(number, load, answers)
+
+    async def _load_rows(self, number: int, file_id: int, rows: dict[Piece, int]) -> None:
+        """`rows` has the node that holds each."""
+        by_node: dict[int, list[Piece]] = defaultdict(list)
+        for row, node in rows.items():
+            by_node[node].append(row)
+        async with self._room:
+            found, replies = {}, await together(itertools.starmap(self._read_from, by_node.items()))
+            for node, (answers, changes) in zip(by_node, replies, strict=True):
+                self._replica.early_bytes.expect(node, changes)
+                found[node] = iter(answers)
+            joined = _joined_answers((row, next(found[node])) for row, node in rows.items())
+            await self._fill(number, file_id, joined)
+        await self._end_load(number, [piece for piece, _ in joined], [answer for _, answer in joined])
+
+    async def _end_load(self, number: int, load: Iterable[Piece], answers: Iterable[_Answer]) -> None:
         if not all(is_current for _, is_current in answers):  # a later change to these bytes will arrive
             await asyncio.sleep(_RETRY_S)
             self._give_back(number, load)
@@ -256,7 +288,7 @@ class Content:
     def _whole_pieces(self, number: int, pieces: Sequence[Piece]) -> set[tuple[int, int]]:
         """Ranges of one file that the fetch still awaits. For many rows, one pass is quicker than a search for each."""
         missing = self._replica.missing.get(pieces[0][0])
-        if not missing or len(pieces) < _MANY_PIECES:
+        if not missing or not _are_close([piece[1:] for piece in pieces]):
             return set()
         return {(start, end) for start, end, fetch in missing.within(pieces[0][1], pieces[-1][2]) if fetch == number}
 
@@ -343,7 +375,7 @@ class Content:
                     inode = replica.model.inodes[file_id]
                     if replica.entry(file_id).lock.torn:
                         replica.verify(inode, fd)
-                    spans = inode.sources.within(ranges[0][0], ranges[-1][1]) if len(ranges) >= _MANY_PIECES else []
+                    spans = inode.sources.within(ranges[0][0], ranges[-1][1]) if _are_close(ranges) else []
                     fresh = {(start, end) for start, end, source in spans if isinstance(source, Fresh)}
                     for start, end in ranges:
                         data = bytearray(end - start)
@@ -364,6 +396,33 @@ def _by_piece(sources: Spans[Source], start: int, end: int) -> Iterator[tuple[in
         for origin in range(low - low % MAX_CHUNK_BYTES, high, MAX_CHUNK_BYTES):
             piece = InChunk(str(address._replace(number=origin // MAX_CHUNK_BYTES)), origin)
             yield max(low, origin), min(high, origin + MAX_CHUNK_BYTES), piece
+
+
+def _are_close(ranges: Sequence[tuple[int, int]]) -> bool:
+    """Whether they are many, with room for few others like them in between."""
+    if len(ranges) < _MANY_PIECES:
+        return False
+    return ranges[-1][1] - ranges[0][0] < _MOST_BETWEEN * sum(end - start for start, end in ranges)
+
+
+def _are_rows(unasked: Sequence[tuple[Piece, Source | None]]) -> bool:
+    """Whether they are many, short, and all at other nodes."""
+    return len(unasked) >= _MANY_PIECES and all(
+        isinstance(source, AtNode) and end - start <= _LONGEST_ROW_BYTES for (_, start, end), source in unasked
+    )
+
+
+def _joined_answers(answers: Iterable[tuple[Piece, _Answer]]) -> list[tuple[Piece, _Answer]]:
+    """For pieces of one file, in order."""
+    runs: list[tuple[int, int, bytearray, bool]] = []
+    last_end = -1
+    for (file_id, start, end), (data, is_current) in answers:
+        if start == last_end and is_current == runs[-1][3]:
+            runs[-1][2].extend(data)
+        else:
+            runs.append((file_id, start, bytearray(data), is_current))
+        last_end = end
+    return [((file_id, start, start + len(data)), (data, is_current)) for file_id, start, data, is_current in runs]
 
 
 def _file_of(answered: tuple[Piece, _Answer]) -> int:
