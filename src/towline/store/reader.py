@@ -27,7 +27,7 @@ from towline.store.manifest import load_manifest
 from towline.store.remote import Server
 
 _LEAST_SHARED_BYTES = 64 << 10  # a server sends less sooner than another node could be dialled
-_LEAST_BROUGHT = 16  # fewer chunks are searched for sooner than a copy could store them
+_LEAST_BROUGHT = 16  # an image of fewer chunks is searched for sooner than a copy could store it
 
 
 class NearestReader:
@@ -129,7 +129,7 @@ class NearestReader:
         if self._here != self._nearest or len(self._sites) == 1 or len(chunks) < _LEAST_BROUGHT:
             return
         here = {chunk for batch in batches(chunks, MAX_DIGESTS) for chunk in await locator.ask(batch)}
-        if len(missing := [chunk for chunk in dict.fromkeys(chunks) if chunk not in here]) < _LEAST_BROUGHT:
+        if not (missing := [chunk for chunk in dict.fromkeys(chunks) if chunk not in here]):
             return
         server = fleet.ranked(self._here, fleet.pack_key)[0]
 
