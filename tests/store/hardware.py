@@ -85,7 +85,7 @@ class Server:
         """One request, as `Requests` and `Wire` serve it."""
         await asyncio.sleep(0.002)
 
-        async def read(allowance):
+        async def read(_, allowance):
             left_bytes = size_bytes
             while left_bytes:
                 piece_bytes = allowance(min(left_bytes, MB), 0.0)
@@ -95,7 +95,8 @@ class Server:
                 left_bytes -= piece_bytes
             return {"": range(size_bytes)}
 
-        async with self.intake.receiving(self.line.write(Hold(name), urgency, priority), kind, read, lambda turn: turn):
+        wire = SimpleNamespace(read_chunks=read, while_working=lambda turn: turn, received_bytes=int)
+        async with self.intake.receiving(self.line.write(Hold(name), urgency, priority), kind, wire, None):
             await self.disk.carry(size_bytes)
             await asyncio.sleep(self.commit_s)
 

@@ -131,6 +131,12 @@ async def test_a_prompt_server_gets_several_large_requests(site_of):
     assert [len(chunks) for chunks, _ in site.hosts[0].requests] == [8, 8, 8]
 
 
+async def test_the_requests_to_a_lone_server_shrink_towards_the_end(site_of):
+    await (site := site_of(1)).offer(10)
+    await site.pass_time(0.01, site.hosts)
+    assert [len(chunks) for chunks, _ in site.hosts[0].requests] == [1, 4, 2]
+
+
 @pytest.mark.parametrize(("servers", "commit_s"), [(1, 5), (2, 0.4)])
 async def test_requests_grow_though_each_commit_is_slow(site_of, servers, commit_s):
     await (site := site_of(servers)).offer(200)
@@ -154,12 +160,12 @@ async def test_a_block_fails_only_once_every_server_has_refused_it(site_of):
 
 
 async def test_a_server_without_room_for_a_large_request_is_offered_single_blocks(site_of):
-    await (site := site_of(1)).offer(10)
+    await (site := site_of(1)).offer(20)
     for _ in range(2):
         await site.pass_time(0.01, site.hosts)
     assert len(site.hosts[0].requests[0][0]) == 8
     site.hosts[0].answer(StoreError("no", "full"))
-    for _ in range(9):
+    for _ in range(20):
         await site.pass_time(0.01, site.hosts)
     assert site.are_stored()
 

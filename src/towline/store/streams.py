@@ -157,6 +157,8 @@ class Streams:
         pace, taken = self._paces.get(server), list[_Block]()
         room_bytes = max(_LEAST_BYTES, pace.bytes_s * self._request_s() if pace else 0)
         most = 1 if server in self._nearly_full else MAX_REQUEST_MESSAGES
+        if self._request_s() == math.inf:  # or its last would run alone, and share the card with another cut's
+            most = min(most, math.ceil(len(self._waiting) / _LEAST_DEPTH))
         for block in [block for block in self._waiting if self._may_take(server, block)][:most]:
             if taken and block.size_bytes > room_bytes:
                 break

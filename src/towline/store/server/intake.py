@@ -6,17 +6,18 @@ line. One that brings nothing for a moment is overdue. None is begun while enoug
 """
 
 import contextlib
+import itertools
 import math
 import threading
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Callable
 
 from towline.host.clock import now_s
 from towline.store.api import MAX_CHUNK_BYTES
 from towline.store.server.line import Transfer
-from towline.store.server.places import PASSING, Kind, Order, Place, Places, Wait
+from towline.store.server.places import PASSING, Kind, Order, Place, Places
 from towline.store.server.width import StreamsWidth
 from towline.store.server.window import Window
-from towline.store.wire import NEAR_BUFFER_BYTES, Allowance, Chunks
+from towline.store.wire import NEAR_BUFFER_BYTES, Chunks, Exchange, Header
 
 _LOOK_S = 0.1
 _OVERDUE_S, _SURELY_OVERDUE_S = 0.6, 4.0
@@ -38,6 +39,8 @@ class Body(Place):
         self.piece_bytes = _LEAST_PIECE_BYTES
         self.read_bytes = self.counted_bytes = 0
         self.moved_s = 0.0
+        self.received: Callable[[], int] = int  # by the kernel, since the request came
+        self.received_bytes = 0
 
     def allowance(self, wanted_bytes: int, limit_s: float) -> int:
         """How much may be read now. It is for the thread that reads, which waits here while the body is paused."""
@@ -55,20 +58,19 @@ class Intake(Places[Body]):
         self.bytes_s = 0.0  # while several wanted it
         self._ready_bytes = 0  # of the bodies that wait for the disk
         self._paused: set[Body] = set()
-        self._read_bytes = self._looked_bytes = 0
+        self._received_bytes = self._looked_bytes = 0
         self._is_card_busy = False
         self._looked_s, self._had_rivals = -math.inf, False
         self._begin_burst()
 
     @contextlib.asynccontextmanager
-    async def receiving(
-        self, transfer: Transfer, kind: Kind, read: Callable[[Allowance], Awaitable[Chunks]], wait: Wait
-    ) -> AsyncIterator[Chunks]:
+    async def receiving(self, transfer: Transfer, kind: Kind, wire: Exchange, header: Header) -> AsyncIterator[Chunks]:
         """Gives the body once it may be written."""
-        body, size_bytes = self.ask(transfer, kind), 0
+        body, size_bytes, before_bytes = self.ask(transfer, kind), 0, wire.received_bytes()
+        body.received = lambda: wire.received_bytes() - before_bytes
         try:
-            await body.await_turn(wait)
-            chunks = await read(body.allowance)
+            await body.await_turn(wire.while_working)
+            chunks = await wire.read_chunks(header, body.allowance)
             size_bytes = sum(map(len, chunks.values()))
             at_disk = self._disk.ask(transfer, kind)
             self._ready_bytes += size_bytes
@@ -76,7 +78,7 @@ class Intake(Places[Body]):
             self.leave(body, size_bytes)
         try:
             try:
-                await at_disk.await_turn(wait)
+                await at_disk.await_turn(wire.while_working)
             finally:
                 self._ready_bytes -= size_bytes
                 self.admit()
@@ -87,10 +89,8 @@ class Intake(Places[Body]):
 
     def _begin_burst(self) -> None:
         self._width = StreamsWidth(_LEAST_PLACES, self.most)
-        self._harmless = float(_FIRST_PLACES)
-        self._measured_s = 0.0
-        self._settled_bytes = 0  # once so much has been read, the streams' buffers have followed the last change
-        self._round: tuple[float, int] | None = None  # when it began, and what had been read by then
+        self._harmless, self._measured_s = float(_FIRST_PLACES), 0.0
+        self._round: tuple[float, int] | None = None  # when it began, and what had been received by then
 
     @property
     def places(self) -> int:
@@ -123,9 +123,15 @@ class Intake(Places[Body]):
     def _count(self, place: Body) -> None:
         size_bytes = place.read_bytes - place.counted_bytes
         place.counted_bytes += size_bytes
-        self._read_bytes += size_bytes
         self._note_moved(place, size_bytes)
         place.transfer.count(size_bytes)
+        self._count_received(place)
+
+    def _count_received(self, place: Body) -> None:
+        """The card also carries what goes to the buffers of those that wait. Only TCP has a count of that."""
+        new_bytes = max(max(place.received(), place.read_bytes) - place.received_bytes, 0)
+        place.received_bytes += new_bytes
+        self._received_bytes += new_bytes
 
     def leave(self, place: Body, whole_bytes: int = 0) -> None:
         """`whole_bytes` is given if all of the body has arrived."""
@@ -177,8 +183,10 @@ class Intake(Places[Body]):
         for place in self._taken:
             self._count(place)
             place.piece_bytes = self._piece_bytes()
-        self._looked_s, self._looked_bytes = now, self._read_bytes
-        bytes_s = (self._read_bytes - looked_bytes) / max(now - looked_s, _LOOK_S)
+        for place in itertools.chain(*self._waiting.values()):
+            self._count_received(place)
+        self._looked_s, self._looked_bytes = now, self._received_bytes
+        bytes_s = (self._received_bytes - looked_bytes) / max(now - looked_s, _LOOK_S)
         if now > looked_s + _MEMORY_S:
             self._begin_burst()
         elif (self._has_rivals() and self._had_rivals) or bytes_s > self.bytes_s:
@@ -199,13 +207,12 @@ class Intake(Places[Body]):
         if not self._has_rivals() or (self._waiting and len(self._moving()) < places):
             self._round = None
         elif self._round is None:
-            self._round = (now_s(), self._read_bytes) if self._read_bytes >= self._settled_bytes else None
+            self._round = now_s(), self._received_bytes
         else:
-            took_s, size_bytes = now_s() - self._round[0], self._read_bytes - self._round[1]
+            took_s, size_bytes = now_s() - self._round[0], self._received_bytes - self._round[1]
             if took_s >= (_ROUND_S if size_bytes >= places * _ROUND_BYTES_A_PLACE else _LONGEST_ROUND_S):
                 self._width.limit(len(self._moving()) + sum(map(len, self._waiting.values())))
                 # After a loss, a stream brings all that its buffer holds at once.
                 error = math.sqrt(places) * 2 * NEAR_BUFFER_BYTES / max(size_bytes, places * _ROUND_BYTES_A_PLACE)
                 self._width.note(size_bytes / took_s, self._harmless, error, error / 2)
                 self._round = None
-                self._settled_bytes = self._read_bytes + 2 * abs(self.places - places) * NEAR_BUFFER_BYTES

@@ -256,8 +256,7 @@ class Requests:
             is_small = sum(header.sizes) < BULK_BYTES and not header.is_part
             kind = Kind.SMALL if is_small else Kind.REPEAT if request.is_repeat else Kind.USUAL
             if wire.peer.site == self._site:
-                read = functools.partial(wire.read_chunks, header)
-                async with self._intake.receiving(transfer, kind, read, wire.while_working) as chunks:
+                async with self._intake.receiving(transfer, kind, wire, header) as chunks:
                     yield chunks
                 return
         else:

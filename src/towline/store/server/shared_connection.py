@@ -87,6 +87,9 @@ class _Call:
         self.roster: Roster | None = None
         self.is_answered = False
 
+    def received_bytes(self) -> int:
+        return 0
+
     async def read_chunks(self, header: Header, allowance: Allowance | None = None) -> Chunks:
         return {digest_of(chunk): chunk for chunk in self._note.chunks}
 
