@@ -215,7 +215,7 @@ class Disk:
     def open_pack(self, name: str) -> tuple[int, str]:
         return len(self.read(name)), self.stamp(name)
 
-    def read_part(self, name: str, offset: int, size_bytes: int) -> bytes:
+    def read_part(self, name: str, offset: int, size_bytes: int, *, cached: bool = False) -> bytes:
         return self.read(name)[offset : offset + size_bytes]
 
     def hollow_out(self, name: str, ranges: Sequence[tuple[int, int]]) -> int:

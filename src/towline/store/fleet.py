@@ -292,9 +292,14 @@ class Fleet:
             return StoreError(f"no copy of {digest[:16]} is in reach: {doubts[0]}")
         return StoreError(f"no site has a whole copy of {digest[:16]}", "lost")
 
-    async def get_many(self, digests: Sequence[Digest], site: str) -> tuple[Chunks, list[StoreError]]:
-        """Reads the chunks that one site has, in few requests. If no error is returned, the site lacks the rest."""
-        located, errors = await self.locate(digests, self.responsive(site))
+    async def get_many(
+        self, digests: Sequence[Digest], site: str, *, is_hint: bool = False
+    ) -> tuple[Chunks, list[StoreError]]:
+        """Reads the chunks that one site has, in few requests. If no error is returned, the site lacks the rest.
+
+        With `is_hint` that is only likely, and costs less.
+        """
+        located, errors = await self.locate(digests, self.responsive(site), is_hint=is_hint)
         errors += [StoreError(f"{server} is out of reach") for server in self.servers(site) if server.is_silent()]
         found = await self.get_from({digest: server for digest, (server, _) in located.items()})
         if len(found) < len(located):
@@ -336,7 +341,9 @@ class Fleet:
     async def glance(self, digests: Sequence[Digest], site: str) -> dict[Digest, tuple[Server, int]]:
         """Like `locate`, for a hint: it has nothing hashed, and waits for no server that is in trouble."""
         servers = [server for server in self.responsive(site) if not server.is_hung()]
-        return (await self.locate(digests, servers, hashed_within_s=math.inf, most_prompt=len(digests)))[0]
+        return (await self.locate(digests, servers, hashed_within_s=math.inf, most_prompt=len(digests), is_hint=True))[
+            0
+        ]
 
     async def locate(
         self,
@@ -347,11 +354,13 @@ class Fleet:
         hashed_within_s: float | None = None,
         afresh: bool = False,
         most_prompt: int = MAX_PROMPT_DIGESTS,
+        is_hint: bool = False,
     ) -> tuple[dict[Digest, tuple[Server, int]], list[StoreError]]:
         """Asks the servers together, until each chunk is found. Gives holders and sizes, and the failures."""
         found: dict[Digest, tuple[Server, int]] = {}
         errors: list[StoreError] = []
         request = Claim(digests=list(digests), with_doubts=True, hashed_within_s=hashed_within_s, afresh=afresh)
+        request.is_hint = is_hint
         waiting, enough = len(servers), asyncio.Event()
 
         async def ask(server: Server) -> None:

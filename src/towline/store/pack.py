@@ -123,7 +123,7 @@ def read_table(pack: str, size_bytes: int, read: Callable[[int, int], Data]) -> 
     return [Place(pack, offset, size, digest.hex()) for digest, offset, size in entries], checksum
 
 
-def _open(path: Path, flags: int, *, direct: bool) -> int:
+def _open(path: Path | str, flags: int, *, direct: bool) -> int:
     """Past the page cache, if the file system allows that."""
     try:
         return os.open(path, flags | (os.O_DIRECT if direct else 0), 0o600)
@@ -133,7 +133,7 @@ def _open(path: Path, flags: int, *, direct: bool) -> int:
     return os.open(path, flags & ~os.O_EXCL, 0o600)  # the refused call has created the file
 
 
-def read_range(path: Path, offset: int, size_bytes: int, flags: int = 0, *, cached: bool = True) -> Data:
+def read_range(path: Path | str, offset: int, size_bytes: int, flags: int = 0, *, cached: bool = True) -> Data:
     """Blocks. Returns fewer bytes if the file is shorter."""
     direct = size_bytes >= LEAST_POOLED_BYTES and not offset % mmap.PAGESIZE
     fd = _open(path, os.O_RDONLY | flags, direct=direct)

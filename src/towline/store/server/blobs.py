@@ -77,7 +77,7 @@ class PackFiles(Protocol):
     def open_pack(self, name: str) -> tuple[int, str]:
         """Its size and stamp. Opening a file is what makes NFS fetch them afresh."""
 
-    def read_part(self, name: str, offset: int, size_bytes: int) -> Data: ...
+    def read_part(self, name: str, offset: int, size_bytes: int, *, cached: bool = False) -> Data: ...
 
     def hollow_out(self, name: str, ranges: Sequence[tuple[int, int]]) -> int | None:
         """Frees these ranges of a pack in place, where that can be done. Returns the bytes that it then takes."""
@@ -215,8 +215,11 @@ class DiskBlobs:
         with (self._path / name).open("rb", buffering=0) as file:
             return (status := os.fstat(file.fileno())).st_size, _stamp(status)
 
-    def read_part(self, name: str, offset: int, size_bytes: int) -> Data:
-        return read_range(self._path / name, offset, size_bytes, cached=False)
+    def read_part(self, name: str, offset: int, size_bytes: int, *, cached: bool = False) -> Data:
+        path = f"{self._path}/{name}"
+        with contextlib.suppress(PermissionError):
+            return read_range(path, offset, size_bytes, 0 if cached else os.O_NOATIME, cached=cached)
+        return read_range(path, offset, size_bytes, cached=cached)
 
     def hollow_out(self, name: str, ranges: Sequence[tuple[int, int]]) -> int:
         with (self._path / name).open("r+b", buffering=0) as file:
@@ -252,10 +255,7 @@ class DiskBlobs:
 
     def read(self, name: str, *, cached: bool = True) -> Data:
         if place := place_in_name(name):
-            path, offset, size_bytes = self._path / place.pack, place.offset, place.size
-            with contextlib.suppress(PermissionError):
-                return read_range(path, offset, size_bytes, 0 if cached else os.O_NOATIME, cached=cached)
-            return read_range(path, offset, size_bytes, cached=cached)
+            return self.read_part(place.pack, place.offset, place.size, cached=cached)
         with open(self._path / name, "rb", opener=None if cached else _open_unnoticed) as file:
             if not cached:
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)

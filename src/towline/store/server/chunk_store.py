@@ -12,6 +12,7 @@ Every claim and write tells `collection.py` first.
 
 import asyncio
 import contextlib
+import functools
 import logging
 import math
 from collections import Counter
@@ -31,6 +32,7 @@ from towline.store.server.index import Change
 from towline.store.server.inspection import TRUSTED_FOR_CUTS_S, TRUSTED_S, Finding, Inspector
 from towline.store.server.medium import Medium
 from towline.store.server.packs import Packs
+from towline.store.server.read_batch import ReadBatch
 from towline.store.server.reads import Reads
 from towline.store.server.room import Room
 from towline.store.server.verifier import Verifier
@@ -39,7 +41,7 @@ _ROWS_AT_ONCE = 256
 _FEW_ROWS, _TINY_BYTES = 16, 32 << 10
 _INSERT_ATTEMPTS = 5
 
-Look = Callable[[Row], Finding | None]
+Look = Callable[[Row, ReadBatch], Finding | None]
 log = logging.getLogger(__name__)
 
 
@@ -85,25 +87,28 @@ class ChunkStore:
 
     # Reading and checking
 
-    def examine(self, rows: Sequence[Row], look: Look) -> list[Finding]:
+    def examine(self, rows: Sequence[Row], look: Look, *, reads_all: bool = False) -> list[Finding]:
         """Blocks. Pass its findings to `act_on`. An absent file may have been replaced, so its row is read anew."""
-        findings = []
+        findings, batch = [], ReadBatch(self.blobs, rows if reads_all else ())
         for row in rows:
-            finding = look(row)
+            finding = look(row, batch)
             while finding and finding.absent and (now := self.table.rows([row.digest])):
                 if now[0].blob == finding.row.blob:
                     break
-                finding = look(now[0])
+                finding = look(now[0], batch)
             findings += [finding] if finding else []
         return findings
 
-    async def _examine_and_act(self, digests: Sequence[Digest], look: Look) -> list[Finding]:
+    async def _examine_and_act(
+        self, digests: Sequence[Digest], look: Look, *, reads_all: bool = False
+    ) -> list[Finding]:
+        examine = functools.partial(self.examine, look=look, reads_all=reads_all)
         if len(digests) > _FEW_ROWS:
-            findings = await self.reads.in_thread(lambda: self.examine(self.table.rows(digests), look), digests)
+            findings = await self.reads.in_thread(lambda: examine(self.table.rows(digests)), digests)
         elif all(map(_is_tiny, rows := await self.table.few_rows(digests))):
-            findings = self.examine(rows, look)
+            findings = examine(rows)
         else:
-            findings = await self.reads.in_thread(lambda: self.examine(rows, look), digests)
+            findings = await self.reads.in_thread(lambda: examine(rows), digests)
         await self.act_on(findings)
         return findings
 
@@ -151,11 +156,13 @@ class ChunkStore:
         """Returns the chunks that are here and whole, up to MAX_CHUNK_BYTES in all. Ask `doubt` about the others."""
         room_bytes = MAX_CHUNK_BYTES
 
-        def look(row: Row) -> Finding | None:
+        def look(row: Row, batch: ReadBatch) -> Finding | None:
             nonlocal room_bytes
             if room_bytes < MAX_CHUNK_BYTES and not (isinstance(row.size, int) and row.size <= room_bytes):
                 return None
-            finding = self.inspector.read_unchecked(row) if unchecked else self.inspector.read(row, cached=cached)
+            finding = (
+                self.inspector.read_unchecked(row, batch) if unchecked else self.inspector.read(row, cached=cached)
+            )
             room_bytes -= len(finding.data or b"")
             return finding
 
@@ -181,37 +188,44 @@ class ChunkStore:
         unhashed: dict[Digest, int] = {}
         since_s = now_s() - hashed_within_s
 
-        async def check(batch: Sequence[Digest], *, may_defer: bool = False) -> None:
-            stamps: dict[str, str] = {}
+        async def check(some: Sequence[Digest], *, may_defer: bool = False, reads_all: bool = False) -> None:
             ages_s: dict[Digest, float] = {}
             if TRUSTED_FOR_CUTS_S <= hashed_within_s < math.inf:
-                ages_s = await self.table.off_loop(self.table.recorded_hash_ages_s, batch)
+                ages_s = await self.table.off_loop(self.table.recorded_hash_ages_s, some)
 
-            def look(row: Row) -> Finding | None:
+            def look(row: Row, batch: ReadBatch) -> Finding | None:
                 is_trusted = self.inspector.is_trusted(row, since_s, afresh=afresh)
                 is_trusted |= ages_s.get(row.digest, math.inf) < hashed_within_s
                 if may_defer and not is_trusted:
                     unhashed[row.digest] = row.plausible_size
                     return None
-                return self.inspector.check(row, stamps, must_read=not is_trusted or row.digest in self._unreadable)
+                return self.inspector.check(row, batch, must_read=not is_trusted or row.digest in self._unreadable)
 
-            findings = await self._examine_and_act(batch, look)
+            findings = await self._examine_and_act(some, look, reads_all=reads_all)
             sizes.update((finding.row.digest, finding.row.size) for finding in findings if finding.is_whole)
 
         living = [digest for digest in digests if digest not in self.table.dying]
         await for_each(batches(living, _ROWS_AT_ONCE), lambda batch: check(batch, may_defer=True), 4)
         if unhashed:
             in_order = {digest: unhashed[digest] for digest in living if digest in unhashed}
-            left = await self.verifier.run(in_order, check, leaves_to_copy=leaves_to_copy)
+            left = await self.verifier.run(
+                in_order, functools.partial(check, reads_all=True), leaves_to_copy=leaves_to_copy
+            )
             await for_each(batches(left, _ROWS_AT_ONCE), check, 4)
         return sizes
 
     async def claim(
-        self, digests: Sequence[Digest], hold: Hold | None, hashed_within_s: float = TRUSTED_S, **how: bool
+        self,
+        digests: Sequence[Digest],
+        hold: Hold | None,
+        hashed_within_s: float = TRUSTED_S,
+        *,
+        is_hint: bool = False,
+        **how: bool,
     ) -> dict[Digest, int]:
         """Like `sizes`, and those chunks then stay as if they had just been written."""
         self.collector.touch(digests, hold)
-        sizes = await self.sizes(digests, hashed_within_s, **how)
+        sizes = await self.sizes(self.table.presence.possible(digests) if is_hint else digests, hashed_within_s, **how)
         if hold is None or not sizes:
             return sizes
         self.collector.touch(list(sizes), hold)

@@ -6,6 +6,7 @@ chunk and the deletion it is `dying`, and reads as absent.
 
 import asyncio
 import contextlib
+import functools
 import itertools
 import re
 import sqlite3
@@ -29,13 +30,18 @@ from towline.store.server.blobs import Blobs, Row, as_store_error
 from towline.store.server.index import INDEX_FILE, Change, Index
 from towline.store.server.inspection import Finding
 from towline.store.server.keys import KEY_DIGITS, Keys, distinct, packed, unpack_keys
+from towline.store.server.presence import Presence
 
 ROWS_PER_COMMIT = 512  # in work that may be long, since every write waits for the commit before its own
 KEYS_PER_PAGE = 1 << 15
 KEYS_OF_ROWS = f"group_concat(substr(digest, 1, {KEY_DIGITS}), ' ')"  # SQL, for `parse_keys`
 _DISK_THREADS = 24
-_HOLD = "INSERT OR IGNORE INTO held VALUES (?, ?, ?, ?)"
-_INSERT = "INSERT OR IGNORE INTO chunks VALUES (?, ?, ?, ?, ?)"
+_HOLD = "INSERT OR IGNORE INTO held VALUES {}"
+_INSERT = "INSERT OR IGNORE INTO chunks VALUES {}"
+_PRESENT = "SELECT digest FROM (VALUES {}) CROSS JOIN chunks ON digest = column1"
+_ABSENT = "SELECT column1 FROM (VALUES {}) WHERE NOT EXISTS (SELECT 1 FROM chunks WHERE digest = column1)"
+_NOTE_HASHED = """REPLACE INTO hashed SELECT chunks.rowid, column1
+    FROM (VALUES {}) CROSS JOIN chunks ON digest = column2 AND blob = column3"""
 _FORGET_CHECK = "DELETE FROM hashed WHERE chunk = (SELECT rowid FROM chunks WHERE digest = ?)"
 _REPLACE = "UPDATE chunks SET blob = ?, stamp = ?, data = ? WHERE digest = ? AND blob IS ?"
 
@@ -50,6 +56,15 @@ def parse_keys(text: str | None) -> Keys:
     return unpack_keys(*map(bytes.fromhex, re.findall(f"[0-9a-f]{{{KEY_DIGITS}}}", text or "")))
 
 
+def _for_all(db: sqlite3.Connection, sql: str, values: Sequence[Sequence[object]]) -> list[Any]:
+    """`sql` has `VALUES {}`. One statement takes many rows, since each lets go of the interpreter's lock five times."""
+    found = []
+    for group in batches(values, MAX_VARIABLES // len(values[0])) if values else ():
+        marks = ",".join([f"({','.join('?' * len(group[0]))})"] * len(group))
+        found += db.execute(sql.format(marks), list(itertools.chain(*group))).fetchall()
+    return [first for first, *_ in found]
+
+
 class ChunkTable:
     def __init__(self, path: Path, blobs: Blobs, *, suspect: bool) -> None:
         """Blocks."""
@@ -58,6 +73,7 @@ class ChunkTable:
         self.index = Index(path / INDEX_FILE, self._settle, suspect=suspect)
         self._threads = ThreadPool(_DISK_THREADS, "disk")
         self.unreadable: dict[Digest, Finding] = {}
+        self.presence = Presence()
         self.dying: Counter[Digest] = Counter()
         self.thinned_packs: set[str] = set()  # packs that may have room to free
         self._changing: Counter[Digest] = Counter()  # their files are being written or deleted
@@ -157,8 +173,9 @@ class ChunkTable:
         """Puts the chunks under the hold, and returns the ones that still have rows."""
 
         def hold_present(db: sqlite3.Connection) -> list[Digest]:
-            db.executemany(_HOLD, [(*astuple(hold), digest) for digest in digests])
-            return [each for each in digests if db.execute("SELECT 1 FROM chunks WHERE digest = ?", (each,)).fetchone()]
+            _for_all(db, _HOLD, [(*astuple(hold), digest) for digest in digests])
+            absent = set(_for_all(db, _ABSENT, list(zip(digests))))
+            return [digest for digest in digests if digest not in absent]
 
         return await self.index.change(hold_present)
 
@@ -170,10 +187,19 @@ class ChunkTable:
             if also:
                 also(db)
             if hold:
-                db.executemany(_HOLD, [(*astuple(hold), row.digest) for row in rows])
-            return [row for row in rows if not db.execute(_INSERT, row).rowcount]
+                _for_all(db, _HOLD, [(*astuple(hold), row.digest) for row in rows])
+            present, new, duplicates = set(_for_all(db, _PRESENT, list(zip(digests)))), list[Row](), list[Row]()
+            for row in rows:
+                (duplicates if row.digest in present else new).append(row)
+                present.add(row.digest)
+            _for_all(db, _INSERT, new)
+            return duplicates
 
-        return await self.index.change(insert)
+        digests = [row.digest for row in rows]
+        try:
+            return await self.index.change(insert)
+        finally:
+            self.presence.add(digests)
 
     async def restamp(self, rows: Sequence[Row]) -> None:
         sql = "UPDATE chunks SET stamp = ? WHERE digest = ? AND blob = ?"
@@ -183,10 +209,9 @@ class ChunkTable:
 
     async def note_hashed(self, hashed: Sequence[tuple[Row, float]]) -> None:
         """Records when these copies were hashed, so that a restart does not make the next cut read them all."""
-        sql = "REPLACE INTO hashed SELECT rowid, ? FROM chunks WHERE digest = ? AND blob = ?"
         booted_at = time.time() - now_s()
         for batch in batches([(int(booted_at + at_s), row.digest, row.blob) for row, at_s in hashed], ROWS_PER_COMMIT):
-            await self.index.change(lambda db: db.executemany(sql, batch).rowcount)  # noqa: B023
+            await self.index.change(functools.partial(_for_all, sql=_NOTE_HASHED, values=batch))
 
     def recorded_hash_ages_s(self, digests: Sequence[Digest]) -> dict[Digest, float]:
         """Blocks. A time in the future, as after the clock was set back, says nothing."""

@@ -32,7 +32,7 @@ from towline.store.server.scrub import scrub
 _PASSING_ERRORS = (errno.EIO, errno.ESTALE, errno.ETIMEDOUT)
 OWNER_MARK = "store-owner"  # its note is the whole prefix of the objects, which stays if the server is renamed
 _OLD_BUCKET_FILE = "s3_url"  # in which earlier releases noted only the `s3_url`
-_WATCH_EVERY_S = 1.0
+_WATCH_EVERY_S, _PRESENCE_EVERY_S = 1.0, 10.0
 _FIRST_CHECK_S = 2.0  # a server that needs longer to check its disk serves meanwhile
 
 log = logging.getLogger(__name__)
@@ -112,6 +112,14 @@ async def make_sure(store: ChunkStore) -> None:
             await asyncio.sleep(5 * _WATCH_EVERY_S)
 
 
+async def _keep_presence(store: ChunkStore) -> None:
+    while True:
+        if store.is_sure and not store.is_index_unchecked and store.table.presence.is_due:
+            with contextlib.suppress(StoreError):
+                await store.table.presence.load(store.index.chunk_count, store.table.keys_after)
+        await asyncio.sleep(_PRESENCE_EVERY_S)
+
+
 async def _watch(store: ChunkStore, requests: Requests) -> None:
     """Returns once the index is removed or cannot be read."""
     while not store.index.broken:
@@ -138,6 +146,7 @@ async def _serve_store(network: Network, config: StoreConfig, *, suspect: bool) 
         if store.index.broken:
             return
         fleet.watch()
+        fleet.background.start(_keep_presence(store))
         requests = Requests(fleet, store)
         stack.push_async_callback(requests.mirror.close)
         stack.callback((await network.listen(config.address, requests.serve)).close)

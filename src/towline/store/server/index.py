@@ -187,6 +187,8 @@ class Index:
         for db in (self._writer, self._scanner):  # or one commit's pages, and a large index's inner ones, do not fit
             with contextlib.suppress(sqlite3.Error, UnicodeError):
                 db.execute(f"PRAGMA cache_size = -{_CACHE_BYTES >> 10}")
+        with contextlib.suppress(sqlite3.Error, UnicodeError):  # or a statement of many rows would write in /tmp
+            self._writer.execute("PRAGMA temp_store = MEMORY")
         self._reading, self._scanning = threading.Lock(), threading.Lock()
         self._checker, self._checking = connect(path), threading.Lock()
         self._thread = ThreadPool(1, "index")

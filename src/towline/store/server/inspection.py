@@ -11,6 +11,7 @@ from towline.host.clock import now_s
 from towline.protocol.base import Digest
 from towline.store.api import MAX_CHUNK_BYTES, Data, digest_of
 from towline.store.server.blobs import Blobs, Row
+from towline.store.server.read_batch import ReadBatch
 from towline.store.server.reads import Reads
 
 TRUSTED_S = 6 * 3600.0  # no older hash check is relied on, nor one from before the server started
@@ -62,18 +63,18 @@ class Inspector:
         self._hashed_at_s[0][hash((row.blob, row.stamp))] = at_s
         self._unrecorded.append((row, at_s))
 
-    def read(self, row: Row, *, cached: bool = True) -> Finding:
+    def read(self, row: Row, batch: ReadBatch | None = None, *, cached: bool = True) -> Finding:
         """Only the second try is believed: a cache may hold a wrong page, or a stale "no such file"."""
         if row.blob is None:
             is_whole = isinstance(row.data, bytes) and (digest_of(row.data), len(row.data)) == (row.digest, row.size)
             return Finding(row, row.data) if is_whole else Finding(row, damaged=True)
         finding = Finding(row, absent=True)
-        for use_cache in (cached, False) if row.owns_blob else ():
-            began_s = now_s()
+        for use_cache, shared in ((cached, batch), (False, None)) if row.owns_blob else ():
+            source = shared or ReadBatch(self._blobs)
             try:
                 with self._reads.timing(row.digest, row.pack or row.blob):
-                    stamp = None if self._blobs.checks_itself else self._blobs.stamp(row.blob)
-                    data = self._blobs.read(row.blob, cached=use_cache)
+                    stamp = None if self._blobs.checks_itself else source.stamp(row.blob)
+                    data, began_s = source.read(row.blob, cached=use_cache)
             except OSError as error:
                 finding = Finding(row, absent=True) if error.errno == errno.ENOENT else Finding(row, error=error)
                 continue
@@ -86,23 +87,23 @@ class Inspector:
             finding = Finding(row, damaged=True)
         return finding
 
-    def read_unchecked(self, row: Row) -> Finding:
+    def read_unchecked(self, row: Row, batch: ReadBatch) -> Finding:
         """For a reader that hashes it anyway. It is hashed here too where that spares `check` a read of its own."""
         if row.blob and self._last_hashed_s(row) > -math.inf and not self._is_awaited(row.digest):
             with contextlib.suppress(OSError), self._reads.timing(row.digest, row.pack or row.blob):
-                if len(data := self._blobs.read(row.blob)) == row.size:
+                if len(data := batch.read(row.blob, cached=True)[0]) == row.size:
                     return Finding(row, data)
-        return self.read(row, cached=False)
+        return self.read(row, batch, cached=False)
 
-    def check(self, row: Row, stamps: dict[str, str], *, must_read: bool) -> Finding:
-        """Without `must_read`, a blob is read only if it has been rewritten. `stamps` caches the files' stamps."""
+    def check(self, row: Row, batch: ReadBatch, *, must_read: bool) -> Finding:
+        """Without `must_read`, a blob is read only if it has been rewritten."""
         stamp = None
         if row.blob and row.owns_blob:
-            if not (stamp := stamps.get(file := row.pack or row.blob)):
-                with contextlib.suppress(OSError), self._reads.timing(row.digest, file):
-                    stamp = stamps[file] = self._blobs.stamp(row.blob)
+            if not (stamp := batch.known_stamp(row.blob)):
+                with contextlib.suppress(OSError), self._reads.timing(row.digest, row.pack or row.blob):
+                    stamp = batch.stamp(row.blob)
             is_plausible = isinstance(row.size, int) and 0 <= row.size <= MAX_CHUNK_BYTES
             if stamp and stamp == row.stamp and is_plausible and not must_read:
                 return Finding(row)
-        finding = self.read(row, cached=False)
+        finding = self.read(row, batch, cached=False)
         return finding._replace(data=None, hashed_at=finding.hashed_at or stamp)

@@ -288,7 +288,7 @@ class Requests:
         match request:
             case Claim():
                 within_s = self._hashed_within_s(peer, request)
-                how = {"afresh": request.afresh, "leaves_to_copy": request.leaves_to_copy}
+                how = {"afresh": request.afresh, "leaves_to_copy": request.leaves_to_copy, "is_hint": request.is_hint}
                 sizes = await self._store.claim(request.digests, request.hold, within_s, **how)
                 self._forward(sizes, request)
                 doubts = filter(self._store.doubt, request.digests if request.with_doubts else ())

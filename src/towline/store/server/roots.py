@@ -304,7 +304,7 @@ class Roots:
 
         async def bring(level: Sequence[Digest]) -> Get:
             began_s = now_s()
-            found, _ = await self._fleet.get_many(level, self._site)
+            found, _ = await self._fleet.get_many(level, self._site, is_hint=True)
             if missing := [digest for digest in level if digest not in found]:
                 found |= await self._fleet.get_from(
                     await self._pull(missing, request, began_s - _JUST_BEFORE_S, are_manifests=True)

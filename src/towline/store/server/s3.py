@@ -145,7 +145,7 @@ class S3Blobs:
             raise OSError(errno.ECOMM, f"S3: the bucket does not list {name}")
         return found
 
-    def read_part(self, name: str, offset: int, size_bytes: int) -> bytes:
+    def read_part(self, name: str, offset: int, size_bytes: int, *, cached: bool = False) -> bytes:
         """Returns fewer bytes if the object is shorter."""
         return self._get_range(name, offset, size_bytes)[0]
 

@@ -80,7 +80,9 @@ class Sender:
 
         def read(digests: Sequence[Digest]) -> list[Data]:
             places = [rows[digest] for digest in digests]
-            found = store.examine(places if all(row.blob for row in places) else store.table.rows(digests), look)
+            found = store.examine(
+                places if all(row.blob for row in places) else store.table.rows(digests), look, reads_all=True
+            )
             findings.extend(finding._replace(data=None) for finding in found)
             return [finding.data for finding in found if finding.data is not None]
 

@@ -221,12 +221,12 @@ class Dealer:
         if not self._has_place(at_source, want):
             return None
         if carrier := carrier_of(next(iter(queue.sizes))):
-            target, most_bytes = carrier.server, at_source.fetch_bytes(at_source)
+            target, most_bytes = carrier.server, at_source.fetch_bytes(at_source, queue.size_bytes)
         elif free := self._free_targets(want, source, targets):
             # No target gets more than half of a source's places, or a slow one would look like a slow source.
             used = [share.target for share in at_source.moving]
             target = min(self._by_nearness(source, free), key=lambda each: 2 * used.count(each) >= at_source.places)
-            most_bytes = at_source.fetch_bytes(self._load(target, source.site))
+            most_bytes = at_source.fetch_bytes(self._load(target, source.site), queue.size_bytes)
         else:
             return None
         # Towards the end the fetches shrink, so that the streams finish together.

@@ -16,6 +16,7 @@ _LEAST_PLACES, _USUAL_PLACES, _MOST_PLACES = 3, 4, 24
 _QUEUED_S, _QUEUED_ROUND_TRIPS = 0.3, 2
 _STREAM_BYTES_S, _STREAM_WINDOW_BYTES = 80e6, 2 << 20  # what one stream is trusted to carry, and to have in flight
 _RATE_MEMORY_S = 1.5
+_MOST_STRETCH = 4
 
 
 class Route(NamedTuple):
@@ -75,9 +76,13 @@ class Load(Rate):
     def _window_bytes(self) -> float:
         return self.bytes_s * self._route.delay_s
 
-    def fetch_bytes(self, other: "Load") -> int:
-        """The size of a fetch between the two: what suits the faster, but at most half of what the slower may hold."""
+    def fetch_bytes(self, other: "Load", backlog_bytes: int) -> int:
+        """The size of a fetch between the two: what suits the faster, but at most half of what the slower may hold.
+
+        Call it on the source. While that has a backlog, fetches are longer. On busy hosts the calls around a short one
+        can take its whole time, and the rate that it then shows would keep the next as short.
+        """
         fitting = max(each._window_bytes / each.places for each in (self, other))
-        return int(
-            min(max(min(fitting, self._window_bytes / 2, other._window_bytes / 2), MAX_CHUNK_BYTES), _MOST_BYTES)
-        )
+        stretch = min(max(backlog_bytes / max(2 * self._window_bytes, 1), 1), _MOST_STRETCH)
+        size_bytes = stretch * min(fitting, self._window_bytes / 2, other._window_bytes / 2)
+        return int(min(max(size_bytes, MAX_CHUNK_BYTES), _MOST_BYTES))
