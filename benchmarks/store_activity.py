@@ -17,7 +17,16 @@ import numpy as np
 from towline.store.server.activity import SWITCH
 
 _LAST_LINE_S = 2
-_COUNTERS = ("span_s", "cpu_s", "kernel_s", "loop_cpu_s", "loop_without_core_s", "sleeps")
+_CORES = {
+    "CPU": "cpu_s",
+    "kernel": "kernel_s",
+    "without a core": "without_core_s",
+    "loop": "loop_cpu_s",
+    "loop without a core": "loop_without_core_s",
+    "host busy": "host_busy_s",
+    "host stolen": "host_stolen_s",
+}
+_COUNTERS = ("span_s", "segments", "resent", *_CORES.values())
 _STAGES = ("receive", "decrypt", "send", "disk write", "disk sync", "disk read", "commit", "dealt fetch")
 
 
@@ -39,11 +48,12 @@ class Activity:
         return amount / max(count, 1)
 
     def row(self):
-        cores = (self.used[name] / self.used["span_s"] for name in _COUNTERS[1:5])
+        cores = (self.used[name] / self.used["span_s"] for name in _CORES.values())
         stages = (f"{self.spent[name][1] / self.used['span_s']:.1f}; {self.mean(name) * 1e3:.1f}" for name in _STAGES)
         return [
             f"{self.used['span_s']:.0f}",
             *(f"{n:.2f}" for n in cores),
+            f"{100 * self.used['resent'] / max(self.used['segments'], 1):.1f}",
             f"{self.mean('loop late') * 1e3:.1f}",
             *stages,
         ]
@@ -54,7 +64,7 @@ def tell(logs, since_at=-math.inf, until_at=math.inf):
     servers = {name: Activity(path, since_at, until_at) for name, path in logs.items()}
     servers = {name: server for name, server in servers.items() if server.used}
     print("Processors in cores; then for each stage the threads that are in it, and its mean ms.\n")
-    titles = ["Server", "s", "CPU", "kernel", "loop", "loop without a core", "loop late, ms", *_STAGES]
+    titles = ["Server", "s", *_CORES, "resent, %", "loop late, ms", *_STAGES]
     for cells in [titles, ["---"] * len(titles), *([name, *server.row()] for name, server in servers.items())]:
         print("|", " | ".join(cells), "|")
     print()

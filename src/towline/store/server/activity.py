@@ -7,6 +7,7 @@ journal/what-limits-a-host.md.
 import asyncio
 import contextlib
 import logging
+import os
 import resource
 import time
 from pathlib import Path
@@ -26,10 +27,23 @@ def _counters() -> dict[str, float]:
     """Call it on the event loop's thread."""
     usage = resource.getrusage(resource.RUSAGE_SELF)
     counters = {"span_s": now_s(), "cpu_s": usage.ru_utime + usage.ru_stime, "loop_cpu_s": time.thread_time()}
-    counters |= {"kernel_s": usage.ru_stime, "sleeps": usage.ru_nvcsw, "loop_without_core_s": 0.0}
+    counters |= {"kernel_s": usage.ru_stime, "sleeps": usage.ru_nvcsw}
+    return counters | {"loop_without_core_s": _without_core_s(Path("/proc/thread-self"))}
+
+
+def _without_core_s(thread: Path) -> float:
     with contextlib.suppress(OSError):  # not every kernel counts it
-        counters["loop_without_core_s"] = int(Path("/proc/thread-self/schedstat").read_text().split()[1]) / 1e9
-    return counters
+        return int((thread / "schedstat").read_text().split()[1]) / 1e9
+    return 0.0
+
+
+def _slow_counters() -> dict[str, float]:
+    """Blocks. All but the first are of the whole host."""
+    counters = {"without_core_s": sum(map(_without_core_s, Path("/proc/self/task").iterdir()))}
+    tcp = dict(zip(*(line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line[:4] == "Tcp:"), strict=True))
+    ticks = [int(each) / os.sysconf("SC_CLK_TCK") for each in Path("/proc/stat").read_text().split(maxsplit=9)[1:9]]
+    counters |= {"host_busy_s": sum(ticks[:3] + ticks[5:7]), "host_stolen_s": ticks[7]}
+    return counters | {"segments": int(tcp["OutSegs"]), "resent": int(tcp["RetransSegs"])}
 
 
 async def _time_loop() -> None:
@@ -41,10 +55,10 @@ async def _time_loop() -> None:
 
 
 async def log_activity() -> None:
-    latest, is_busy = _counters(), False
+    latest, is_busy = _counters() | await asyncio.to_thread(_slow_counters), False
     while True:
         await (_time_loop() if is_busy else asyncio.sleep(_EVERY_S))
-        before, latest = latest, _counters()
+        before, latest = latest, _counters() | await asyncio.to_thread(_slow_counters)
         used = {name: round(latest[name] - before[name], 4) for name in latest}
         totals = {name: [count, round(amount, 4)] for name, (count, amount) in spent.take().items()}
         log.info("activity", extra=used | {"spent": totals})
