@@ -53,14 +53,14 @@ class Connections:
         finally:
             self._waiting.pop(turn, None)
 
-    def give_back(self, wire: Wire, *, is_new: bool = False) -> None:
-        """A new one is taken last, since it has TCP's slow start ahead of it."""
+    def give_back(self, wire: Wire, *, is_slow: bool = False) -> None:
+        """A slow one is taken last. A new one counts as slow, since it has TCP's slow start ahead of it."""
         self._given_back_at_s = now_s()
         if turn := self._next_turn():
             turn.set_result(wire)
         elif len(self._idle) >= _MOST_IDLE:
             wire.close()
-        elif is_new and self.count_idle():
+        elif is_slow and self.count_idle():
             self._idle.appendleft((wire, self._idle[0][1]))
         else:
             self._idle.append((wire, now_s()))
@@ -88,7 +88,7 @@ class Connections:
                 raise
         else:
             self.dials, self._failures = self.dials - 1, 0
-            self.give_back(wire, is_new=True)
+            self.give_back(wire, is_slow=True)
             self._dial_for_waiting()
 
     def _fail_waiting(self, error: OSError) -> None:

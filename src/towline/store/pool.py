@@ -12,27 +12,38 @@ from collections import deque
 from collections.abc import Sequence
 
 from towline.protocol.base import Digest
-from towline.store.api import Data, digest_of
+from towline.store.api import MAX_CHUNK_BYTES, Data, digest_of
 
 LEAST_POOLED_BYTES = 128 << 10  # malloc keeps smaller blocks by itself
 _HUGE_PAGE_BYTES = 2 << 20
+_SEALED_BYTES = MAX_CHUNK_BYTES + mmap.PAGESIZE  # for the largest chunk in its frame
 _MAX_IDLE_BYTES = {1 << bits: 16 << 20 for bits in range(17, 21)} | {2 << 20: 128 << 20, 4 << 20: 384 << 20}
+_MAX_IDLE_BYTES[_SEALED_BYTES] = 128 << 20
 _idle = {size_bytes: deque[mmap.mmap](maxlen=most // size_bytes) for size_bytes, most in _MAX_IDLE_BYTES.items()}
 
 
+def _map(size_bytes: int) -> mmap.mmap:
+    """In huge pages as far as it fills them, since a disk takes direct I/O far faster in few pieces."""
+    if size_bytes < _HUGE_PAGE_BYTES:
+        return mmap.mmap(-1, size_bytes, mmap.MAP_PRIVATE)
+    memory = mmap.mmap(-1, size_bytes + -size_bytes % _HUGE_PAGE_BYTES, mmap.MAP_PRIVATE)  # only this gets aligned
+    with contextlib.suppress(OSError):
+        memory.madvise(mmap.MADV_HUGEPAGE, 0, size_bytes - size_bytes % _HUGE_PAGE_BYTES)
+    return memory
+
+
 def borrow(size_bytes: int) -> memoryview:
-    """Up to 4 MiB, of any contents. From LEAST_POOLED_BYTES on, it starts at a page boundary."""
+    """Up to 4 MiB and a page, of any contents. From LEAST_POOLED_BYTES on, it starts at a page boundary."""
     if size_bytes < LEAST_POOLED_BYTES:
         return memoryview(bytearray(size_bytes))
-    capacity_bytes = 1 << (size_bytes - 1).bit_length()
+    capacity_bytes = (
+        _SEALED_BYTES if MAX_CHUNK_BYTES < size_bytes <= _SEALED_BYTES else 1 << (size_bytes - 1).bit_length()
+    )
     idle = _idle[capacity_bytes]
     try:
         memory = idle.pop()  # the newest, which may still be in the processor's cache
     except IndexError:
-        memory = mmap.mmap(-1, capacity_bytes, mmap.MAP_PRIVATE)
-        if capacity_bytes >= _HUGE_PAGE_BYTES:  # a disk takes direct I/O far faster in few pieces
-            with contextlib.suppress(OSError):
-                memory.madvise(mmap.MADV_HUGEPAGE)
+        memory = _map(capacity_bytes)
     loan = (ctypes.c_ubyte * capacity_bytes).from_buffer(memory)
     weakref.finalize(loan, idle.append, memory)
     return memoryview(loan).cast("B")[:size_bytes]

@@ -330,8 +330,10 @@ class Server:
                 if not (fetch.was_ended and isinstance(error, OSError)):
                     raise
             else:
+                if fetch.has_lagged:
+                    connections.open(1)  # to take its place
                 if not fetch.was_ended:
-                    connections.give_back(wire)
+                    connections.give_back(wire, is_slow=fetch.has_lagged)
                 return answer
 
     async def _ask(self, call: _Call) -> Header:

@@ -29,6 +29,7 @@ _MOST_GUESSES = _HASTY_TRIES = 3
 _STUCK_S = 4.0
 _CRAWLING_BYTES_S = 64 << 10
 _TELLING_BYTES = MAX_CHUNK_BYTES // 4
+_LAGGING_TIMES = 2.5
 
 
 class Pace:
@@ -44,6 +45,11 @@ class Pace:
         self._guesses_left, self._small_s = self._most_guesses, took_s * (size_bytes < _TELLING_BYTES)
         if size_bytes >= _TELLING_BYTES:
             self._finished_at_s, self._message_s = now_s(), took_s * MAX_CHUNK_BYTES / size_bytes
+
+    def lags(self, size_bytes: int, took_s: float) -> bool:
+        """Whether a long fetch was much slower than the last one. BBR can keep one stream so for as long as it is busy."""
+        is_telling = size_bytes > MAX_CHUNK_BYTES and now_s() < self._finished_at_s + _RECENT_S
+        return is_telling and took_s * MAX_CHUNK_BYTES / size_bytes > _LAGGING_TIMES * self._message_s
 
     def gives_up(self, began_s: float, waited_s: float, *, crawls: bool) -> bool:
         """Whether to end a fetch that has had no whole message for so long. Each guess that says so is counted."""
@@ -80,7 +86,7 @@ class WatchedFetch:
         self._received_bytes = wire.received_bytes()  # at the last look
         self._began_s = self._waits_since_s = now_s()
         self._size_bytes = 0
-        self.was_ended = False
+        self.was_ended = self.has_lagged = False
 
     def __enter__(self) -> "WatchedFetch":
         self._timer = asyncio.get_running_loop().call_later(_LEAST_WAIT_S, self._look)
@@ -89,6 +95,7 @@ class WatchedFetch:
     def __exit__(self, *_: object) -> None:
         self._timer.cancel()
         if self._size_bytes and not self.was_ended:
+            self.has_lagged = self._tries.pace.lags(self._size_bytes, now_s() - self._began_s)
             self._tries.pace.note(self._size_bytes, now_s() - self._began_s)
 
     def take(self, chunks: Chunks) -> None:

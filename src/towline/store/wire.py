@@ -4,7 +4,8 @@ Copying, encrypting and hashing happen in threads, so that bulk data never holds
 go by `shared_connection.py`.
 
 A message is a sealed frame (net/frames.py) with its header, which holds the body and the sizes of its chunks, and then
-the chunks end to end, cut into frames. An empty frame in the place of a header says "still working".
+the chunks end to end in one more frame, which takes few turns at the interpreter's lock.
+An empty frame in the place of a header says "still working".
 A request or a reply may take several messages, of which all but the last are marked as parts.
 """
 
@@ -40,7 +41,6 @@ MAX_REQUEST_MESSAGES = 8  # one request carries at most as much as this many mes
 MAX_HEADER_BYTES = 1 << 20
 MAX_LEADER_HEADER_BYTES = 64 << 20  # a coordinator lists every root
 STILL_WORKING_EVERY_S = 0.5
-_FRAME_BYTES = 1 << 20
 NEAR_BUFFER_BYTES = 192 << 10  # which the kernel doubles
 _ON_LOOP_BYTES = 32 << 10  # less work than handing it to a thread
 _UNWATCHED_S = 0.05  # most requests are answered sooner than this, and need no watch on their caller
@@ -341,14 +341,11 @@ class Wire:
         is_part: bool = False,
         ticket: str | None = None,
     ) -> Iterator[memoryview]:
-        """Frames of data share one buffer."""
         sizes = list(map(len, chunks))
         header = WIRE_VERSION, body, sizes, error, self._lag_s, is_part, self.roster, self._hung_s, ticket
         yield self._framing.seal(msgspec.msgpack.encode(header))
-        data = memoryview(chunks[0] if len(chunks) == 1 else b"".join(chunks))
-        buffer = borrow(min(len(data), _FRAME_BYTES) + SEALED_OVERHEAD_BYTES)
-        for at in range(0, len(data), _FRAME_BYTES):
-            yield self._framing.seal(data[at : at + _FRAME_BYTES], buffer)
+        if data := chunks[0] if len(chunks) == 1 else b"".join(chunks):
+            yield self._framing.seal(data, borrow(len(data) + SEALED_OVERHEAD_BYTES))
 
     def _send(
         self,
@@ -404,15 +401,14 @@ class Wire:
             raise ConnectionError(f"{self.peer} sent too much in one message")
         return header
 
+    def _read_data(self, size_bytes: int, allowance: Allowance | None) -> memoryview:
+        with Timed("receive"):
+            frame = self._fill(borrow(size_bytes + SEALED_OVERHEAD_BYTES), allowance)
+        with Timed("decrypt"):
+            return self._framing.open_into(frame, borrow(size_bytes))
+
     def _read_chunks(self, sizes: list[int], allowance: Allowance | None = None) -> Chunks:
-        data = borrow(sum(sizes))
-        buffer = borrow(min(len(data), _FRAME_BYTES) + SEALED_OVERHEAD_BYTES)
-        for at in range(0, len(data), _FRAME_BYTES):
-            plain = data[at : at + _FRAME_BYTES]
-            with Timed("receive"):
-                frame = self._fill(buffer[: len(plain) + SEALED_OVERHEAD_BYTES], allowance)
-            with Timed("decrypt"):
-                self._framing.open_into(frame, plain)
+        data = self._read_data(sum(sizes), allowance) if any(sizes) else borrow(0)
         if len(sizes) == 1:
             return dict([hash_once(data)])
         chunks: Chunks = {}

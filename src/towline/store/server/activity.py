@@ -40,7 +40,12 @@ def _without_core_s(thread: Path) -> float:
 def _slow_counters() -> dict[str, float]:
     """Blocks. All but the first are of the whole host."""
     counters = {"without_core_s": sum(map(_without_core_s, Path("/proc/self/task").iterdir()))}
-    tcp = dict(zip(*(line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line[:4] == "Tcp:"), strict=True))
+    tcp = dict(
+        zip(
+            *(line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line[:4] == "Tcp:"),
+            strict=True,
+        )
+    )
     ticks = [int(each) / os.sysconf("SC_CLK_TCK") for each in Path("/proc/stat").read_text().split(maxsplit=9)[1:9]]
     counters |= {"host_busy_s": sum(ticks[:3] + ticks[5:7]), "host_stolen_s": ticks[7]}
     return counters | {"segments": int(tcp["OutSegs"]), "resent": int(tcp["RetransSegs"])}
