@@ -4,6 +4,7 @@ import pytest
 
 from towline.host.tasks import Tasks
 from towline.store.connections import Connections
+from towline.store.stragglers import Pace
 
 
 class Line:
@@ -90,3 +91,17 @@ async def test_callers_that_keep_coming_do_not_keep_the_first_waiting_for_a_dead
     assert {type(each) for each in await asyncio.gather(*first, return_exceptions=True)} == {TimeoutError}
     for dial in dialler.dials[4:]:
         dial.set_result(Line())
+
+
+async def test_a_stream_that_lagged_is_taken_only_when_no_other_is_idle():
+    connections, quick, slow = Dialler().connections, Line(), Line()
+    connections.give_back(quick)
+    connections.give_back(slow, is_slow=True)
+    assert [await connections.take(), await connections.take()] == [quick, slow]
+
+
+def test_only_a_long_fetch_that_was_far_slower_than_the_last_has_lagged():
+    pace = Pace(has_other_gateway=True, is_pinned=True)
+    assert not pace.lags(32 << 20, 100.0)
+    pace.note(16 << 20, 0.5)
+    assert pace.lags(32 << 20, 3.0) and not pace.lags(32 << 20, 2.0) and not pace.lags(4 << 20, 100.0)

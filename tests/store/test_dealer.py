@@ -44,6 +44,7 @@ class Sites:
         self.servers = self.responsive = self.hosts.__getitem__
         self.dealer = dealer.Dealer(self, "b", lambda _: loads.Route(rtt_s=0.02))
         self.left_bytes, self.dealt, self.ended_s = {}, [], {}
+        self.calls_s = 0.0  # that pass before a fetch's bytes begin to move
 
     def is_slow(self, _):
         return False
@@ -78,7 +79,8 @@ class Sites:
     def rates(self):
         """As TCP shares cards: what a fetch cannot use at one end goes to the others there."""
         rates, spare = {}, {host: host.bytes_s for hosts in self.hosts.values() for host in hosts}
-        while unset := [share for share in self.left_bytes if share not in rates]:
+        begun = [share for share in self.left_bytes if self.now_s >= share.began_s + self.calls_s]
+        while unset := [share for share in begun if share not in rates]:
             users = Counter(host for share in unset for host in (share.source, share.target))
             tightest = min(users, key=lambda host: spare[host] / users[host])
             bytes_s = spare[tightest] / users[tightest]
@@ -109,6 +111,16 @@ def test_equal_hosts_are_kept_busy_and_fetch_each_chunk_once(monkeypatch, source
     sites.want(chunks := 30 * min(sources, targets))
     assert sites.run() < 1.15 * chunks * MAX_CHUNK_BYTES / (CARD * min(sources, targets))
     assert set(sites.fetched().values()) == {1} and not len(sites.dealer)
+
+
+@pytest.mark.parametrize("calls_s", [0.0, 0.1, 0.15])
+def test_fast_cards_are_filled_though_the_calls_around_each_fetch_are_slow(monkeypatch, calls_s):
+    sites = Sites(monkeypatch, 2, 2)
+    sites.calls_s = calls_s
+    for host in itertools.chain(*sites.hosts.values()):
+        host.bytes_s = 300e6
+    sites.want(chunks := 6000)
+    assert sites.run() < 1.25 * chunks * MAX_CHUNK_BYTES / (2 * 300e6)
 
 
 def test_a_source_keeps_to_few_targets(sites):

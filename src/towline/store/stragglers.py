@@ -47,7 +47,7 @@ class Pace:
             self._finished_at_s, self._message_s = now_s(), took_s * MAX_CHUNK_BYTES / size_bytes
 
     def lags(self, size_bytes: int, took_s: float) -> bool:
-        """Whether a long fetch was much slower than the last one. BBR can keep one stream so for as long as it is busy."""
+        """Whether a long fetch was much slower than the last. BBR can keep a stream so for as long as it is busy."""
         is_telling = size_bytes > MAX_CHUNK_BYTES and now_s() < self._finished_at_s + _RECENT_S
         return is_telling and took_s * MAX_CHUNK_BYTES / size_bytes > _LAGGING_TIMES * self._message_s
 
