@@ -88,6 +88,7 @@ def measure(kind, args, scratch):
     sites = [site(name, wait_s=(900, 900), notice_s=args.notice_s, **shape, **speeds) for name in ("kestrel", "marlin")]
     pilots = [{"site": each["name"], "nodes": args.nodes, "start_s": 0, "end_s": 3600} for each in sites]
     lab_trace = trace(*sites, rtt_ms=args.rtt_ms, link_bytes_s=link_bytes_s, initial_pilots=pilots)
+    closed = {"outbound_only": ["marlin"]} if args.outbound_only else {}
     job = Job(
         command=["./dirty", str(args.megabytes), str(log)],
         ranks=args.ranks,
@@ -96,7 +97,7 @@ def measure(kind, args, scratch):
         checkpoint_every="1h" if kind == "planned" else "15s",
     )
     with (
-        running_lab(scratch / "lab", lab_trace, shared=[str(shared)], timing=Timing()) as lab,
+        running_lab(scratch / "lab", lab_trace, shared=[str(shared)], timing=Timing(), **closed) as lab,
         Client(lab.home) as client,
     ):
         wait_until(lambda: len(client.pilots()) == 2)
@@ -141,6 +142,7 @@ def main():
     parser.add_argument("--rtt-ms", type=float, default=20)
     parser.add_argument("--notice-s", type=float, default=60, help="a short one leaves no time for a cut ahead")
     parser.add_argument("--saved-before", action="store_true", help="so that the libraries have been copied already")
+    parser.add_argument("--outbound-only", action="store_true", help="one site accepts no connection from outside")
     parser.add_argument("--verbose", action="store_true", help="show the job's history")
     parser.add_argument("kinds", nargs="*", default=["planned", "kill"], metavar="|".join(FAULTS))
     args = parser.parse_args()

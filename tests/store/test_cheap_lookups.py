@@ -92,9 +92,9 @@ async def test_only_a_hint_about_absent_chunks_is_answered_without_the_index(sto
     await store.write(new := made(50, 20, seed=1), None)
     monkeypatch.setattr(store.index, "query", lambda *what, **how: queries.append(what) or query(*what, **how))
     absent = list(made(200, 20, seed=2))
-    assert await store.claim(absent, None, math.inf, is_hint=True) == {} and not queries
+    assert await store.glance(absent) == {} and not queries
     assert await store.claim(absent, None, math.inf) == {} and queries
-    assert (await store.claim([*absent, *old, *new, "no hash"], None, is_hint=True)).keys() == old.keys() | new.keys()
+    assert (await store.glance([*absent, *old, *new, "no hash"])).keys() == old.keys() | new.keys()
 
 
 async def test_a_filter_misses_no_chunk_that_came_while_it_was_loaded_and_is_due_again_when_full(store, monkeypatch):

@@ -133,7 +133,7 @@ class Claim(Message):
     hashed_within_s: Annotated[float, msgspec.Meta(ge=0)] | None = None
     afresh: bool = False  # that holds in S3 too, whose own checks are otherwise trusted
     leaves_to_copy: bool = False  # it waits until a copy to another site has read them, or has long read none
-    is_hint: bool = False  # nothing is concluded from a chunk's absence, so the index need not be read for it
+    is_hint: bool = False  # nothing is concluded from the answer, so no file is looked at, and seldom the index
 
 
 class SurveyChunks(Message):

@@ -297,7 +297,7 @@ class Fleet:
     ) -> tuple[Chunks, list[StoreError]]:
         """Reads the chunks that one site has, in few requests. If no error is returned, the site lacks the rest.
 
-        With `is_hint` that is only likely, and costs less.
+        With `is_hint` it may have some of them all the same, and the search costs less.
         """
         located, errors = await self.locate(digests, self.responsive(site), is_hint=is_hint)
         errors += [StoreError(f"{server} is out of reach") for server in self.servers(site) if server.is_silent()]
@@ -341,9 +341,7 @@ class Fleet:
     async def glance(self, digests: Sequence[Digest], site: str) -> dict[Digest, tuple[Server, int]]:
         """Like `locate`, for a hint: it has nothing hashed, and waits for no server that is in trouble."""
         servers = [server for server in self.responsive(site) if not server.is_hung()]
-        return (await self.locate(digests, servers, hashed_within_s=math.inf, most_prompt=len(digests), is_hint=True))[
-            0
-        ]
+        return (await self.locate(digests, servers, most_prompt=len(digests), is_hint=True))[0]
 
     async def locate(
         self,

@@ -214,18 +214,19 @@ class ChunkStore:
             await for_each(batches(left, _ROWS_AT_ONCE), check, 4)
         return sizes
 
+    async def glance(self, digests: Sequence[Digest]) -> dict[Digest, int]:
+        """Like `claim`, for a hint. It looks at no file, which in S3 would take a request for each pack."""
+        self.collector.touch(digests, None)
+        possible = [each for each in self.table.presence.possible(digests) if each not in self.table.dying]
+        rows = await self.table.places(possible) if possible else []
+        return {row.digest: row.plausible_size for row in rows if row.digest not in self._unreadable}
+
     async def claim(
-        self,
-        digests: Sequence[Digest],
-        hold: Hold | None,
-        hashed_within_s: float = TRUSTED_S,
-        *,
-        is_hint: bool = False,
-        **how: bool,
+        self, digests: Sequence[Digest], hold: Hold | None, hashed_within_s: float = TRUSTED_S, **how: bool
     ) -> dict[Digest, int]:
         """Like `sizes`, and those chunks then stay as if they had just been written."""
         self.collector.touch(digests, hold)
-        sizes = await self.sizes(self.table.presence.possible(digests) if is_hint else digests, hashed_within_s, **how)
+        sizes = await self.sizes(digests, hashed_within_s, **how)
         if hold is None or not sizes:
             return sizes
         self.collector.touch(list(sizes), hold)

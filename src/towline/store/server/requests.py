@@ -286,9 +286,11 @@ class Requests:
         if isinstance(request, Put | OpenPacks | Fetch):
             await self._store.medium.require_readable(self._fleet.background)
         match request:
+            case Claim(is_hint=True, hold=None):
+                return await self._store.glance(request.digests)
             case Claim():
                 within_s = self._hashed_within_s(peer, request)
-                how = {"afresh": request.afresh, "leaves_to_copy": request.leaves_to_copy, "is_hint": request.is_hint}
+                how = {"afresh": request.afresh, "leaves_to_copy": request.leaves_to_copy}
                 sizes = await self._store.claim(request.digests, request.hold, within_s, **how)
                 self._forward(sizes, request)
                 doubts = filter(self._store.doubt, request.digests if request.with_doubts else ())
