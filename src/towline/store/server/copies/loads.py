@@ -15,7 +15,6 @@ _MOST_BYTES = 8 * MAX_CHUNK_BYTES  # in one fetch
 _LEAST_PLACES, _USUAL_PLACES, _MOST_PLACES = 3, 4, 24
 _QUEUED_S, _QUEUED_ROUND_TRIPS = 0.3, 2
 _STREAM_BYTES_S, _STREAM_WINDOW_BYTES = 80e6, 2 << 20  # what one stream is trusted to carry, and to have in flight
-_RTT_PER_FIRST_PLACE_S, _MOST_FIRST_PLACES = 0.007, 8  # over a long way, each stream is slow to start
 _RATE_MEMORY_S = 1.5
 _MOST_STRETCH = 4
 
@@ -67,8 +66,7 @@ class Load(Rate):
     def places(self) -> int:
         """Four streams, and more for a high rate, so that none has to be fast. A slow host gets only three."""
         if not self.bytes_s:
-            first = min(round(self._route.rtt_s / _RTT_PER_FIRST_PLACE_S), _MOST_FIRST_PLACES)
-            return max(_LEAST_PLACES, self._paced_places or first)
+            return max(_LEAST_PLACES, self._paced_places or 0)
         stream_bytes_s = min(_STREAM_BYTES_S, _STREAM_WINDOW_BYTES / max(self._route.rtt_s, 1e-6))
         streams = min(_USUAL_PLACES + self.bytes_s / stream_bytes_s, _MOST_PLACES)
         places = max(_LEAST_PLACES, round(min(streams, self._window_bytes / MAX_CHUNK_BYTES)))
