@@ -1,4 +1,4 @@
-"""Times a site whose two servers keep their chunks in S3, and counts its requests. The bucket is a mock on this machine.
+"""Times a site whose two servers keep their chunks in S3, and counts its requests. The bucket is a local mock.
 
 .venv/bin/python -m benchmarks.bucket [--megabytes 256] [--chunk-kb 4096]
 

@@ -121,7 +121,7 @@ async def test_damage_is_found_and_repaired(stores, damage, tmp_path):
     elif damage == "deleted":
         stores.blobs("b")[0].unlink()
     elif damage == "wiped while running":
-        shutil.rmtree(stores.path("b", struck))
+        shutil.rmtree(stores.path("b", struck).rename(tmp_path / "wiped"))  # or the server would meet it half done
     else:
         stores.kill("b", struck)
         if damage == "index":
