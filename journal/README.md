@@ -193,6 +193,7 @@ Each file records one decision: the problem, the options that were tried with th
 - [Where the real ensemble loses its seconds](lost-seconds.md)
 - [Measuring again on an idle machine](measurements.md)
 - [The main job on separate machines](wide-ensemble.md)
+- [Fitting the simulator to the runs on separate machines](true-simulator.md)
 
 ## Tests, upgrades and operation
 

@@ -143,7 +143,7 @@ def test_short_memory_few_store_hosts_and_output_are_charged():
     def lost_s(output_bytes=0, **hardware):
         job = member(1, 4, 3 * HOUR_S, state_bytes_per_rank=2e9, output_bytes=output_bytes)
         outcome = simulate(trace([site("a", 1, **hardware), site("b", 1, slots=1)], [job]))
-        return outcome.summary.lost_s | {"a cut": outcome.summary.lost_s["cuts"] / outcome.members[0].cuts_taken}
+        return outcome.summary.lost_s | {"a cut": outcome.summary.lost_s["pauses"] / outcome.members[0].cuts_taken}
 
     assert lost_s()["a cut"] == pytest.approx(Costs().running_cut_s(2e9, 4), rel=0.05)
     assert lost_s(memory_per_node_bytes=12e9)["a cut"] > 8e9 / Costs().write_bytes_s
@@ -217,3 +217,13 @@ def test_the_timeline_shades_a_site_that_is_cut_off():
     faults = [{"kind": "site_cut_off", "site": "b", "at_s": 30, "duration_s": 40}]
     outcome = simulate(trace([site("a", 4), site("b", 4)], [member(1, 8, 100)], faults=faults), timeline=True)
     assert [(each.site, each.start_s, each.end_s) for each in outcome.timeline.outages] == [("b", 30, 70)]
+
+
+def test_a_gang_is_as_slow_as_its_slowest_computer():
+    def slowdown(ranks, seed):
+        pool = site("a", 8, wall_s=10 * HOUR_S, computers={"count": 8, "median_loss": 0.1, "sigma": 1})
+        return simulate(trace([pool], [member(1, ranks, 1000)]), seed).summary.lost_s["slower steps"] / 1000
+
+    narrow, wide = (sum(slowdown(ranks, seed) for seed in range(20)) / 20 for ranks in (4, 32))
+    assert narrow == pytest.approx(0.165, rel=0.3)  # the mean of one lognormal draw
+    assert wide == pytest.approx(0.51, rel=0.3)  # and of the largest of eight

@@ -78,6 +78,18 @@ class Preemption(Part):
     no_notice_probability: Fraction = 0.0
 
 
+class Computers(Part):
+    """Each is slower than the best by a share that is drawn from a lognormal distribution."""
+
+    count: Count
+    median_loss: Fraction
+    sigma: Annotated[float, msgspec.Meta(ge=0, le=10)]
+    changes_every_s: Annotated[float, msgspec.Meta(ge=1, le=1e15)] | None = None  # on average, for each
+
+    def draw_slowdown(self, luck: random.Random) -> float:
+        return 1 + self.median_loss * math.exp(self.sigma * luck.gauss(0, 1))
+
+
 class PilotLuck(msgspec.Struct, frozen=True):
     """The draws for one request. Times but the first count from the pilot's start, and are infinite for never."""
 
@@ -114,6 +126,9 @@ class Site(Part, kw_only=True):
     rank_start_s: Amount | None = None
     rank_restore_s: Amount | None = None
     rank_cut_s: Amount = 0.0
+    rank_costs_sigma: Annotated[float, msgspec.Meta(ge=0, le=10)] = 0.0
+    writing_slows_by: Fraction = 0.0
+    computers: Computers | None = None
     refuses_requests: bool = False
     exchange_us: Amount | None = None
     network_spans_pilots: bool = True

@@ -11,6 +11,7 @@ from towline.protocol.base import Endpoint
 from towline.protocol.site import NodeInfo, PilotNews
 from towline.protocol.timeline import PilotSpan
 from towline.scheduler.events import PilotChanged
+from towline.sim.model.computers import Computers
 from towline.sim.model.world import World
 from towline.sim.trace import Burst, InitialPilot, PilotLuck, Site
 
@@ -32,6 +33,7 @@ class Pilot:
     frozen_s: float = 0.0
     end: End | None = None
     free_slots: list[int] = field(default_factory=list)
+    hosts: list[str] = field(default_factory=list)  # of its nodes, if the site's computers differ
     on_change: dict[object, Callable[[], None]] = field(default_factory=dict)  # of the runs on it
 
 
@@ -47,6 +49,7 @@ class Queues:
         self.most_queued = dict.fromkeys(world.sites, 0)
         self._queued = dict.fromkeys(world.sites, 0)
         self.spans: list[PilotSpan] = []
+        self.computers = Computers(world, self._speed_changed)
         for index, initial in enumerate(world.trace.initial_pilots):
             self._clock.at(initial.start_s, self._start_initial, index, initial)
         for site in world.trace.sites:
@@ -55,6 +58,10 @@ class Queues:
 
     def running(self, site: str) -> list[Pilot]:
         return [pilot for pilot in self.live[site] if pilot.span]
+
+    def _speed_changed(self, site: str, host: str) -> None:
+        for changed in [each for pilot in self.live[site] if host in pilot.hosts for each in pilot.on_change.values()]:
+            changed()
 
     def request(self, name: str, pilot_id: str, nodes: int, wall_s: float | None) -> None:
         site = self._world.sites[name]
@@ -105,6 +112,7 @@ class Queues:
         self._free_nodes[site.name] -= pilot.nodes
         self._queued[site.name] -= 1
         pilot.free_slots = [site.slots_per_node] * pilot.nodes
+        pilot.hosts = self.computers.take(site.name, pilot.nodes)
         pilot.span = PilotSpan(
             id=pilot.id, site=site.name, nodes=pilot.nodes, slots=sum(pilot.free_slots), start_s=now_s
         )
@@ -163,6 +171,7 @@ class Queues:
         if pilot.span:
             pilot.span.end_s, pilot.span.end = self._clock.now_s, end
             self._free_nodes[name] += pilot.nodes
+            self.computers.give_back(name, pilot.hosts)
         else:
             self._queued[name] -= 1
         for changed in list(pilot.on_change.values()):
@@ -184,6 +193,7 @@ class Queues:
             news.state, news.warned = "running", pilot.span.warned_s is not None
             node = NodeInfo(endpoint=Endpoint(site.name, ""), slots=site.slots_per_node)
             node.network_spans_pilots, news.nodes = site.network_spans_pilots, [node] * pilot.nodes
+            news.nodes = [replace(node, host_name=host) for host in pilot.hosts] or news.nodes
             news.launched_ago_s = now_s - pilot.span.start_s
             news.silent_for_s = now_s - pilot.frozen_s if pilot.frozen else None
             news.ends_in_s = pilot.ends_s - now_s if pilot.ends_s < math.inf else None
