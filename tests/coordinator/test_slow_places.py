@@ -5,6 +5,7 @@ import math
 import pytest
 
 from tests.coordinator.test_sick_nodes import finish, scene_with, sick_nodes, submit_members
+from tests.simulation import parts
 from tests.simulation.world import TIMING
 from tests.support.scene import Scene
 from towline.protocol import api
@@ -38,6 +39,20 @@ def test_siblings_show_up_a_node_that_is_slow_from_the_start(ranks, members):
     jobs = submit_members(scene, members, ranks=ranks, steps=200, checkpoint_every_s=1000)
     outcomes, named = finish(scene, jobs)
     assert (outcomes, list(named), moves(scene, jobs)) == ({"completed"}, ["b0"], 1)
+
+
+def test_a_slow_node_is_found_although_a_part_of_the_others_polling_passes_for_computing(monkeypatch):
+    def counts(fabric, true_counts=parts.Fabric.counts):
+        return {rank: (steps, 0.8 * waited_s) for rank, (steps, waited_s) in true_counts(fabric).items()}
+
+    monkeypatch.setattr(parts.Fabric, "counts", counts)
+    scene = scene_with(nodes=6)
+    job = scene.submit(ranks=4, steps=300, checkpoint_every_s=1000)
+    scene.wait(40)
+    slow_down(scene, host := scene.record(job).incarnations[0].nodes[-1])
+    scene.work_of = lambda launch, rank, step: 2 if rank >= 2 and not moves(scene, [job]) else 1  # four times in all
+    outcomes, named = finish(scene, [job])
+    assert (outcomes, list(named), moves(scene, [job])) == ({"completed"}, [host], 1)
 
 
 def test_a_job_runs_on_at_half_speed_while_no_other_node_is_to_be_had():

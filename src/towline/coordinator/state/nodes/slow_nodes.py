@@ -30,6 +30,7 @@ MEASUREMENTS = 4  # in a row
 SLOWER = 1.5  # a slow node's cost, as a multiple of its reference's and of the other nodes' rise
 ALIKE = 1.3  # the most that two figures may differ by, as a factor, to count as the same
 STEADY = 1.5  # likewise, for the measurements in a row
+POLLING = 0.25  # of the time that a rank polls and naps, so much may pass for computing
 MOST_PAST = 12  # references of different paces
 MOST_SIBLINGS = 4
 
@@ -92,10 +93,17 @@ def _are_alike(one: float, other: float) -> bool:
     return max(one, other) <= ALIKE * min(one, other)
 
 
+def _rise(cost: float, before: float, longer_by: float) -> float:
+    """Of a node's cost, without what it may have spent on polling now that each exchange takes `longer_by` more."""
+    polling = POLLING * max(longer_by - (cost - before), 0.0)
+    return max(cost - polling, min(cost, before)) / before
+
+
 def _laggards(present: _Sample, reference: _Sample) -> set[int]:
     """The nodes whose higher cost explains why the job has less pace than the reference."""
     costs = zip(present.costs_on(present.nodes), reference.costs_on(present.nodes), strict=True)
-    rises = {node: cost / before for node, (cost, before) in enumerate(costs) if cost and before}
+    longer_by = 1 / present.pace - 1 / reference.pace
+    rises = {node: _rise(cost, before, longer_by) for node, (cost, before) in enumerate(costs) if cost and before}
     if len(rises) < 2 or reference.pace < ALIKE * present.pace:
         return set()
     usual_rise = statistics.median_low(rises.values())
