@@ -6,8 +6,8 @@ Pilots last 3 to 10 minutes, each is followed by another 15 s after its end, and
 is known ahead or has 40 s of notice. Requests are refused, so the scheduler never knows of a successor. Except at an
 eighth, the leader is killed in the minute in which most of one site's pilots end.
 
-The runs on separate machines had `--timetable 1 --offered-after-s 16`. journal/true-simulator.md says how the costs were
-fitted to them. Lost seconds are shown under the names that `benchmarks/wide_ensemble` gives them.
+The runs on separate machines had `--timetable 1 --offered-after-s 16`. journal/true-simulator.md says how the costs
+were fitted to them. Lost seconds are shown under the names that `benchmarks/wide_ensemble` gives them.
 """
 
 import argparse
@@ -105,6 +105,7 @@ def timetable(name, seed, *, ends_seed=None, hosts_speed=1.0, offered_after_s=16
         "requested_s": ESTIMATE_S,
         "state_bytes_per_rank": IMAGE_BYTES / (NODES * SLOTS),
         "resident_bytes_per_rank": 12e6,
+        "dirty_fraction": 0.66,
         "step_ms": 1000 * WORK_S / 480,
         "sent_bytes_per_rank_step": 1e3,
     }

@@ -55,6 +55,15 @@ def test_a_slow_node_is_found_although_a_part_of_the_others_polling_passes_for_c
     assert (outcomes, list(named), moves(scene, [job])) == ({"completed"}, [host], 1)
 
 
+def test_a_member_leaves_a_node_that_is_a_little_slower_than_its_siblings_and_the_node_stays_in_use():
+    scene = scene_with(nodes=6)
+    scene.work_of = lambda launch, rank, step: 1.3 if launch.nodes[0].host_name == "b0" else 1
+    jobs = submit_members(scene, 5, ranks=2, steps=900, checkpoint_every_s=10_000)
+    assert finish(scene, jobs) == ({"completed"}, {}) and moves(scene, jobs) == 1
+    [moved] = [job for job in jobs if scene.record(job).incarnations[0].nodes == ["b0"]]
+    assert "slower than the other members" in scene.story(moved)
+
+
 def test_a_job_runs_on_at_half_speed_while_no_other_node_is_to_be_had():
     scene = scene_with(nodes=2)
     job = scene.submit(ranks=4, steps=200)

@@ -8,7 +8,7 @@ from collections import Counter
 from collections.abc import Collection
 
 from towline.scheduler import costs
-from towline.scheduler.jobs import Gang, Job
+from towline.scheduler.jobs import Job
 from towline.scheduler.sites import SHORT_S, Site
 from towline.scheduler.spanning import must_span
 from towline.scheduler.state import State
@@ -60,13 +60,13 @@ def _has_room_for(job: Job, home: Site) -> bool:
     return home.slot_limit - taken_slots >= job.slots
 
 
-def are_slots_coming(state: State, job: Job, gang: Gang, within_s: float) -> bool:
-    """Whether a pilot can be counted on to start for the job, if it left its gang now."""
-    return state.has_blocked_request(gang.main_site) or any(
+def are_slots_coming(state: State, job: Job, home: Site | None, within_s: float) -> bool:
+    """Whether a pilot can be counted on to start for the job, if it left its gang at `home` now."""
+    return bool(home and state.has_blocked_request(home)) or any(
         site.waits.typical_s < within_s + SHORT_S
         and site.grants_requests
         and not site.problem
-        and (site is gang.main_site or site.running_slots + job.slots <= site.slot_limit)
+        and (site is home or site.running_slots + job.slots <= site.slot_limit)
         for site in job.per_node
         if job.can_use(site)
     )

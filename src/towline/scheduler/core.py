@@ -15,6 +15,7 @@ from towline.scheduler import (
     explain,
     launching,
     moves,
+    paces,
     queue,
     sharing,
     sick,
@@ -103,6 +104,7 @@ class Scheduler:
         if is_tick:
             sharing.note_use(state, state.now_s - self._ticked_s)
             self._ticked_s, state.tick_s = state.now_s, self._tick_s()
+            paces.review(state)
             queue.update_horizons(state)
             self._transfers.review()
             crowding.set_limits(state)

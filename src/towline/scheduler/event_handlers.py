@@ -8,7 +8,7 @@ import msgspec
 from towline.protocol.intervals import doubled
 from towline.protocol.networks import TCP
 from towline.protocol.site import UNMASKED, PilotNews, cannot_fence
-from towline.scheduler import baselines, costs, events, legs, moves, sick
+from towline.scheduler import baselines, costs, events, legs, moves, paces, sick
 from towline.scheduler.admission import ranks_per_node, refusal
 from towline.scheduler.backlog import Entry
 from towline.scheduler.components import components_of
@@ -44,6 +44,9 @@ class EventHandlers:
         elif isinstance(event, events.TransferProgressed):
             if job := state.jobs.get(event.job):
                 self._transfers.progressed(job, event)
+        elif isinstance(event, events.JobPaced):
+            if job := state.jobs.get(event.job):
+                paces.note(state, job, event)
         elif job := state.jobs.get(event.job):
             self._enter_for_job(job, event)
             job.measured.move_s = job.measured.margin_s = None
@@ -237,6 +240,8 @@ class EventHandlers:
         )
         baselines.choose(job)
         legs.learn_from_siblings(job)
+        if user.jobs and event.time_s != next(iter(user.jobs)).spec.time_s:
+            user.run_s = None
         user.jobs[job] = None
         state.changed, state.tick_s = True, state.timing.scheduler_tick_s
         state.refile(job)
@@ -269,6 +274,7 @@ class EventHandlers:
         assert job.gang
         job.phase = "running"
         job.wait.refused_by.clear()
+        paces.start_afresh(job)
         job.progress.base_s = job.cuts.saved_s + age_s / costs.slowdown(job, job.gang.sites)
         job.progress.at_s, job.stay.started_s = state.now_s, state.now_s
         self._transfers.started(job, age_s)

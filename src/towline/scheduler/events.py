@@ -102,6 +102,15 @@ class JobProfiled(Record):
     profile: Profile
 
 
+class JobPaced(Record):
+    """How many exchanges the job's ranks have made each second, over the last `span_s`. Nothing held it up."""
+
+    job: JobId
+    kin: str  # jobs with the same one run the same program, on as many ranks
+    span_s: float
+    exchanges_per_s: float  # above zero
+
+
 class JobSlowed(Record):
     """The job would run faster without its sick nodes. It moves once it can have others, and runs on until then."""
 
@@ -272,6 +281,7 @@ Event = (
     | JobStalled
     | JobAtBoundary
     | JobProfiled
+    | JobPaced
     | JobSlowed
     | JobStopping
     | JobVacated

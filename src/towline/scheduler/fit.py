@@ -1,9 +1,10 @@
 """Finds slots for one job: which pilots at a site, and which sites if it must span."""
 
+import itertools
 import math
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
-from towline.scheduler import costs, packing
+from towline.scheduler import costs, paces, packing
 from towline.scheduler.admission import ranks_in
 from towline.scheduler.jobs import Gang, Job
 from towline.scheduler.processors import suits
@@ -13,6 +14,7 @@ from towline.scheduler.spanning import is_worth_spanning, must_span, splits
 from towline.scheduler.state import State
 
 Parts = list[tuple[Node, int]]
+Offer = tuple[Pilot, int, Parts]  # with the ranks of all its parts
 
 
 class Room:
@@ -27,7 +29,7 @@ class Room:
         self._pilots: dict[Site, dict[str, Pilot]] = {}
         self._displaced: set[Job] = set()
         self._extra_slots: dict[Site, int] = {}
-        self._offers: dict[Site, list[tuple[Pilot, int, Parts]]] = {}
+        self._offers: dict[Site, list[Offer]] = {}
         if job.gang:
             self.displace(job)
 
@@ -80,10 +82,30 @@ class Room:
         job, now_s = self._job, self._state.now_s
         fitting = [site for site in job.per_node if self.might_hold(site) and self.ranks_at(site) >= job.spec.ranks]
         gangs = [gang for site in fitting if (gang := self._gang({site: job.spec.ranks}, [site]))]
+        if any(site.slow_hosts for site in fitting):
+            gangs += self._without_slow_nodes(fitting)
         if len(gangs) < 2:
             return gangs[0] if gangs else None
         untried = [gang for gang in gangs if job.wait.refused_by.isdisjoint(node for node, _ in gang.parts)]
-        return max(untried or gangs, key=lambda gang: costs.worth(job, gang, now_s))
+        return max(untried or gangs, key=lambda gang: costs.worth(job, gang, now_s) * paces.speed_on(job, gang))
+
+    def _without_slow_nodes(self, sites: list[Site]) -> list[Gang]:
+        """At each site that has slow nodes, a gang of the fastest that are enough."""
+        gangs, ranks = list[Gang](), self._job.spec.ranks
+        for site in (site for site in sites if site.slow_hosts):
+            offers = self._offers[site]
+            parts = sorted(
+                (part for _, _, each in offers for part in each), key=lambda part: -paces.node_speed(part[0])
+            )
+            totals = itertools.accumulate(count for _, count in parts)
+            least = next(
+                paces.node_speed(node) for (node, _), total in zip(parts, totals, strict=True) if total >= ranks
+            )
+            if least > paces.node_speed(parts[-1][0]):
+                self._offers[site] = _only(offers, lambda node: paces.node_speed(node) >= least)  # noqa: B023
+                gangs += filter(None, [self._gang({site: ranks}, [site])])
+                self._offers[site] = offers
+        return gangs
 
     def across_sites(self) -> Gang | None:
         job = self._job
@@ -136,7 +158,7 @@ class Room:
             ranks = min(ranks, int(memory_bytes // spec.memory_per_rank_bytes))
         return ranks
 
-    def _offers_at(self, site: Site) -> list[tuple[Pilot, int, Parts]]:
+    def _offers_at(self, site: Site) -> list[Offer]:
         if site in self._offers:
             return self._offers[site]
         offers = self._offers[site] = []
@@ -167,12 +189,10 @@ class Room:
                 offers.append((pilot, sum(ranks for _, ranks in parts), parts))
         return offers
 
-    def _best_offers_at(self, site: Site, wanted: int) -> list[tuple[Pilot, int, Parts]]:
+    def _best_offers_at(self, site: Site, wanted: int) -> list[Offer]:
         """Leaves out the nodes on which the job's start has just broken off, if the others will do."""
-        offers, untried = self._offers_at(site), []
-        for pilot, _, offered in offers if self._job.wait.refused_by else ():
-            if parts := [part for part in offered if part[0] not in self._job.wait.refused_by]:
-                untried.append((pilot, sum(ranks for _, ranks in parts), parts))
+        offers, refused_by = self._offers_at(site), self._job.wait.refused_by
+        untried = _only(offers, lambda node: node not in refused_by) if refused_by else []
         return untried if untried and sum(ranks for _, ranks, _ in untried) >= wanted else offers
 
     def _parts_at(self, site: Site, wanted: int) -> Parts:
@@ -203,6 +223,11 @@ class Room:
             parts += offer[2]
             wanted -= offer[1]
         return parts
+
+
+def _only(offers: list[Offer], is_kept: Callable[[Node], bool]) -> list[Offer]:
+    kept = ((pilot, [part for part in parts if is_kept(part[0])]) for pilot, _, parts in offers)
+    return [(pilot, sum(ranks for _, ranks in parts), parts) for pilot, parts in kept if parts]
 
 
 def ranks_on_empty(job: Job, node: Node) -> int:

@@ -107,6 +107,15 @@ class Cut:
 
 
 @dataclass(eq=False, slots=True)
+class Kin:
+    """A user's running jobs of one program. `paces.py` keeps it."""
+
+    pace: float = 0.0  # their median, in exchanges a second. Zero unless they are many and alike
+    variance: float = 0.0  # of one measurement of a member's speed
+    site_speeds: dict[Site, float] = field(default_factory=dict)
+
+
+@dataclass(eq=False, slots=True)
 class User:
     name: str
     weight: float = 1.0
@@ -118,6 +127,9 @@ class User:
     horizon_s: float = 0.0  # how long all its work would take on its share of the slots
     longest_s: float = 0.0  # the run time left to those of its jobs that will end last
     is_ensemble: bool = True  # all its jobs have the same estimate
+    most_jobs: int = 0  # that it has had at once
+    run_s: float | None = None  # of a member, if it has an ensemble of some size: the estimate, until one outruns that
+    kins: dict[str, Kin] = field(default_factory=dict)
     ahead_s: float = 0.0  # a job with less than this left to run is ahead of most of the others
     behind_s: float = 0.0  # a job with more than this left to run is behind most of the others
     legs: dict[tuple[int, str], tuple[float, float]] = field(default_factory=dict)  # likewise: see `legs.py`
@@ -170,6 +182,23 @@ class Progress:
     speed: float = 0.0
     stalled: bool = False
     has_exited: bool = False  # its output waits on its nodes for a store
+
+
+@dataclass(eq=False, slots=True)
+class Pace:
+    """How fast a job runs beside its kin. `paces.py` keeps it."""
+
+    kin: Kin | None = None
+    lost_s: float = 0.0  # the part of its run time that a usual pace would have spared. Negative if it has been faster
+    own_speed: float = 1.0  # less, once a move has failed to make it faster
+    left: Gang | None = None  # for its pace, until that move has been judged
+    left_at_speed: float = 0.0
+    # The rest is of its present gang.
+    measured_s: float = 0.0
+    mean: float = 0.0  # in exchanges a second
+    variance: float = 0.0
+    most_speed: float | None = None
+    lost_here_s: float = 0.0  # since it was last about as fast as it can be
 
 
 @dataclass(eq=False, slots=True)
@@ -288,6 +317,7 @@ class Job:
     measured: Measured
     stay: Stay = field(default_factory=Stay)
     legs: Legs = field(default_factory=Legs)
+    pace: Pace = field(default_factory=Pace)
 
     phase: Phase = "waiting"
     ended: bool = False
@@ -422,6 +452,10 @@ class Job:
         progress = self.progress
         return progress.base_s + progress.speed * (now_s - progress.at_s)
 
+    def work_s(self, now_s: float) -> float:
+        """How long its kin usually take to come as far."""
+        return self.done_s(now_s) - self.pace.lost_s
+
     def has_much_uncopied(self, at_s: float) -> bool:
         return self.done_s(at_s) - self.cuts.saved_s > MUCH_UNCOPIED_S
 
@@ -443,6 +477,8 @@ class Job:
         An ensemble's estimates are all wrong by the same factor, so they compare as they are. Among unlike jobs, an
         estimate is only an upper bound.
         """
+        if self.user.run_s is not None:
+            return max(self.user.run_s - self.work_s(now_s), 0.0)
         left_s = self.left_s(now_s)
         if self.user.is_ensemble or not 0 < left_s < math.inf:
             return left_s

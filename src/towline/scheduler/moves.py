@@ -2,7 +2,7 @@
 
 import math
 
-from towline.scheduler import aiming, baselines, costs, drains, legs, queue, reservations, turns
+from towline.scheduler import aiming, baselines, costs, drains, legs, paces, queue, reservations, turns
 from towline.scheduler.fit import Room
 from towline.scheduler.jobs import Claim, Gang, Job
 from towline.scheduler.placement import MOVES_AT_ONCE, busy_sites
@@ -190,6 +190,7 @@ def improve(state: State) -> None:
         if not busy.isdisjoint(gang.sites) or legs.is_inside_leg(job) or not queue.can_move(state, job):
             continue
         kind = (job.shape, *gang.sites) if len(gang.sites) == 1 and not _sparse_pilots(gang) else job
+        kind = job if paces.proven_speed(state, job, costs.usual_move_s(job)) else kind
         if kind not in tried and now_s - job.stay.placed_s > PAYBACK * costs.usual_move_s(job):
             if _improve(state, job, gang):
                 busy = busy_sites(state, MOVES_AT_ONCE)
@@ -225,6 +226,8 @@ def _improve(state: State, job: Job, gang: Gang) -> bool:
     safer = turns.sites_left_to_laggards(state, job)
     if job.legs.is_at_boundary and gang.main_site in safer and _leave_to_laggard(state, job, gang, safer):
         return True
+    if _leave_for_faster_nodes(state, job, gang):
+        return True
     if not (expiring or is_paid or sparse or is_costly or len(gang.sites) > 1):
         return False
     room = Room(state, job, avoid=[*expiring, *sparse])
@@ -233,7 +236,7 @@ def _improve(state: State, job: Job, gang: Gang) -> bool:
         if not borrower.claim:
             room.displace(borrower)
     better = room.best()
-    if better is None:
+    if better is None or paces.speed_on(job, better) < paces.speed_on(job, gang) - paces.SLOWER:
         return False
     gain = costs.gain(job, gang, better, now_s)
     stay_s = min(likely_stay_s(job, now_s), better.deadline_s - now_s)
@@ -257,6 +260,21 @@ def _improve(state: State, job: Job, gang: Gang) -> bool:
         return False
     state.depart(job, why, optional=True)
     state.displace(job, Claim(better, room.displaced_by(better), why), "it was in slots reserved for job", True)
+    return True
+
+
+def _leave_for_faster_nodes(state: State, job: Job, gang: Gang) -> bool:
+    now_s, cost_s = state.now_s, costs.usual_move_s(job)
+    if (speed := paces.proven_speed(state, job, cost_s)) is None or (faster := Room(state, job).best()) is None:
+        return False
+    gain = (1 + costs.gain(job, gang, faster, now_s)) * job.pace.own_speed * paces.speed_on(job, faster) / speed - 1
+    stay_s = min(likely_stay_s(job, now_s), min(gang.deadline_s, faster.deadline_s) - now_s)
+    if gain < paces.SLOWER or gain * stay_s < PAYBACK * cost_s or set(faster.parts) == set(gang.parts):
+        return False
+    why = f"it ran {1 - speed:.0%} slower than the other members, and faster nodes were free"
+    job.pace.left, job.pace.left_at_speed = gang, speed
+    state.depart(job, why, optional=True)
+    state.claim(job, Claim(faster, [], why))
     return True
 
 

@@ -61,7 +61,7 @@ def is_slow_to_leave(state: State, job: Job) -> bool:
 
 def _moves_behind(job: Job, now_s: float) -> float:
     """How far the job is behind most of its ensemble, as a multiple of the cost of a move."""
-    behind_s = job.left_s(now_s) - job.user.behind_s
+    behind_s = job.likely_left_s(now_s) - job.user.behind_s
     return behind_s / costs.usual_move_s(job) if 0 < behind_s < math.inf else 0.0
 
 

@@ -17,6 +17,7 @@ BUSY_QUANTILE = 0.4
 AHEAD_QUANTILE = 0.4
 LATE_SHARE = 0.75  # of the time that all its user's work will take: a job that is likely to need as much goes first
 LUCK_TO_COME = 0.03  # the share of its remaining run time that a member may still lose by bad luck
+LEAST_MEMBERS = 4  # of an ensemble that is planned for as a whole
 TURNS_PER_JOB = 300  # a turn lasts at least the job's run time over this
 MOVES_PER_TURN = 15  # a job runs for this many times the cost of a move before it is moved for another's sake
 
@@ -36,6 +37,7 @@ def update_horizons(state: State) -> None:
         unshared, weight = unshared - share, weight - user.weight
         is_lone = len(user.jobs) == 1 < len(demands)
         user.is_ensemble = not is_lone and len({job.spec.time_s for job in user.jobs}) == 1
+        user.run_s = _members_run_s(state, user)
         known = [(left_s, job.slots) for job in user.jobs if (left_s := job.likely_left_s(now_s)) < math.inf]
         lefts_s = sorted(left_s for left_s, _ in known) or [0.0]
         user.behind_s = lefts_s[int(quantile * len(lefts_s))]
@@ -52,6 +54,15 @@ def update_horizons(state: State) -> None:
         overdue_at_s = now_s + max(2 * user.horizon_s, 2 * user.longest_s, state.timing.overdue_s)
         for job in user.seekers:
             job.wait.overdue_at_s = min(job.wait.overdue_at_s, overdue_at_s)
+
+
+def _members_run_s(state: State, user: User) -> float | None:
+    """Members that outrun their estimate are expected to overrun by as much again."""
+    user.most_jobs = max(user.most_jobs, len(user.jobs))
+    if not user.is_ensemble or user.most_jobs < LEAST_MEMBERS or not (time_s := next(iter(user.jobs)).spec.time_s):
+        return None
+    most_s = max(job.work_s(state.now_s) for job in user.jobs)
+    return max(time_s, 2 * most_s - time_s + (state.tick_s if most_s > time_s else 0.0))
 
 
 def queue_of(user: User, now_s: float) -> list[Job]:

@@ -141,6 +141,7 @@ class Site:
         self.free_slots = 0
         self.jobs: dict[Job, None] = {}  # the jobs with ranks here
         self.sick_hosts: dict[str, str] = {}  # as in `NodesSick`
+        self.slow_hosts: dict[str, tuple[float, float]] = {}  # the speed of each, and until when that is believed
 
         self.wanted_slots = 0.0
         self.requests_made = 0
@@ -303,6 +304,7 @@ class Storage:
     unwritable_since_s: float = -math.inf
     bandwidth: Bandwidth = field(default_factory=Bandwidth)
     writes: dict[Cut, Transfer] = field(default_factory=dict)
+    tests: int = 0  # cuts that were brought forward to measure it
     planned_bytes_s: float = 0.0  # `bytes_s`, when the departures were last planned for a change of it
     round_s: float = 0.0  # how long it would take to write all of the site's jobs once
     inbound_bytes: float = 0.0  # of recent copies to it

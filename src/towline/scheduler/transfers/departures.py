@@ -165,7 +165,7 @@ class Departures:
 
     def _has_slots(self, job: Job, gang: Gang, within_s: float) -> bool:
         state = self._state
-        if are_slots_coming(state, job, gang, within_s):
+        if are_slots_coming(state, job, gang.main_site, within_s):
             return True
         better = state.has_slots_to_spare(job) and Room(state, job, avoid=_ending_first(state, gang)).best()
         return bool(better and better.deadline_s > gang.deadline_s)
@@ -192,7 +192,7 @@ def _has_nowhere_to_go(state: State, job: Job) -> bool:
     if not (job.gang and job.departure and job.departure.is_for_pilots_end) or job.claim or not job.can_store_here:
         return False
     is_open = all(site.open for site in job.gang.sites)
-    return is_open and not are_slots_coming(state, job, job.gang, costs.usual_move_s(job))
+    return is_open and not are_slots_coming(state, job, job.gang.main_site, costs.usual_move_s(job))
 
 
 def runs_on(state: State, job: Job) -> bool:

@@ -24,7 +24,7 @@ from towline.coordinator.state.nodes.sick_nodes import SickNodes
 from towline.coordinator.state.records import Job
 from towline.protocol.base import JobId
 from towline.protocol.orders import Assignment, Paced
-from towline.scheduler.events import JobSlowed
+from towline.scheduler.events import JobPaced, JobSlowed
 
 MEASUREMENTS = 4  # in a row
 SLOWER = 1.5  # a slow node's cost, as a multiple of its reference's and of the other nodes' rise
@@ -138,6 +138,8 @@ class SlowNodes:
         if history.recent and (pace, sample.shares) == (history.recent[-1].pace, history.recent[-1].shares):
             return None  # a report is sent again after a reconnection
         history.remember(sample)
+        paced = JobPaced(job=job.id, kin=repr(self._blame.program_of(job)), span_s=report.span_s, exchanges_per_s=pace)
+        self._context.scheduler.tell(self._context.now_s, paced)  # it calls for no decision before the next tick
         if report.span_s >= self._context.timing.pace_gap_s / 2:
             history.recent.append(sample)
         if (present := history.present) is None or history.is_uneven:
