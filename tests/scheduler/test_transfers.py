@@ -1,6 +1,7 @@
 """The planner of links and stores: order, urgency, kept cuts, and what it learns."""
 
 import itertools
+import re
 
 import msgspec
 import pytest
@@ -300,6 +301,21 @@ def test_why_and_sites_name_a_slow_link_and_a_full_quota():
     said = bench.scheduler.bottleneck(bench.now_s, "a")
     assert "100 MB/s; a faster link" in said and "storage is 95% full" in said and "quota_bytes" not in said
     assert "At a, its jobs stand still" in " ".join(bench.scheduler.why(bench.now_s, "1"))
+
+
+@pytest.mark.parametrize("rank_bytes", [5e6, 40e6])
+def test_sites_give_the_true_rate_of_a_slow_link_also_if_cuts_are_small(monkeypatch, rank_bytes):
+    rates = set()
+
+    class Watched(simulator.POLICIES["towline"]):
+        def decide(self, now_s):
+            rates.update(re.findall(r"leave it at (.*?);", self.bottleneck(now_s, "a") or ""))
+            return super().decide(now_s)
+
+    monkeypatch.setitem(simulator.POLICIES, "towline", Watched)
+    sites = [traces.site(name, 3, wall_s=60, wait_s=(1, 2), uplink_bytes_s=6e6) for name in "abc"]
+    simulate(trace(sites, [member(index, 4, 400, state_bytes_per_rank=rank_bytes) for index in range(8)]))
+    assert rates and rates <= {"4 MB/s", "5 MB/s", "6 MB/s"}
 
 
 def test_a_job_that_loses_one_worker_does_not_keep_the_aged_rest_where_fresh_ones_are_quick():

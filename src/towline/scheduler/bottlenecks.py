@@ -3,6 +3,7 @@
 import math
 
 from towline.scheduler import costs
+from towline.scheduler.estimates import Bandwidth
 from towline.scheduler.legs import is_inside_leg
 from towline.scheduler.sites import Site
 from towline.scheduler.state import State
@@ -27,7 +28,8 @@ def review(state: State) -> None:
 def at(state: State, site: Site) -> list[str]:
     """What holds jobs back at the site, as clauses for a sentence about it."""
     found, storage = [], site.storage
-    speed = f"its storage ({rate(storage.bytes_s)})"
+    shown = _known_rate(storage.bytes_s, storage.bandwidth, is_stated=bool(site.config.storage_bytes_s))
+    speed = f"its storage ({shown})" if shown else "its storage"
     help_ = "faster storage or more store servers would help"
     is_well = storage.writable and not storage.has_fault  # or else its cuts are late for that, and `sites` says so
     cut = (job for job in site.jobs if is_well and job.cuts.interval_s and not job.cuts.failures)
@@ -38,15 +40,25 @@ def at(state: State, site: Site) -> list[str]:
     elif storage.writes and unsaved_s > LATE * sum(job.cuts.interval_s for job in running) > 0:
         found.append(f"{speed} is so busy that a lost pilot undoes {duration(unsaved_s / len(running))}; {help_}")
     if site.jobs_awaiting_uplink > TELLING_SHARE * site.jobs_seen > 0:
-        share, outflow = site.jobs_awaiting_uplink / site.jobs_seen, rate(costs.outflow_bytes_s(site))
+        share = site.jobs_awaiting_uplink / site.jobs_seen
+        is_stated = any(link.stated_bytes_s for link in site.links.values())
+        shown = _known_rate(costs.outflow_bytes_s(site), site.outflow, is_stated=is_stated)
         found.append(
-            f"its jobs stand still for {share:.0%} of their time while checkpoints leave it at {outflow}; "
+            f"its jobs stand still for {share:.0%} of their time while checkpoints leave it"
+            f"{shown and f' at {shown}'}; "
             "a faster link or longer wall limits would help"
         )
     if storage.is_tight(NEARLY_FULL):
         full = min(1 - storage.spare_bytes / storage.quota_bytes, 1.0)
         found.append(f"its storage is {full:.0%} full, so cuts wait for room; {_more_room(site)} would help")
     return found
+
+
+def _known_rate(believed_bytes_s: float, bandwidth: Bandwidth, *, is_stated: bool) -> str:
+    """Small transfers leave the planner's first guess as it is, so their best rate is shown. Empty for a mere guess."""
+    if bandwidth.bytes_s or (is_stated and not bandwidth.least_bytes_s):
+        return rate(believed_bytes_s)
+    return rate(min(believed_bytes_s, bandwidth.least_bytes_s)) if bandwidth.least_bytes_s else ""
 
 
 def _more_room(site: Site) -> str:
