@@ -2,10 +2,12 @@
 
 .venv/bin/python -m benchmarks.sick_nodes lab [FAULT...]
 .venv/bin/python -m benchmarks.sick_nodes ensemble [SICKNESS...] [--seed 1] [--steps 1800]
+.venv/bin/python -m benchmarks.sick_nodes members [--speed 0.8] [--steps 7200]
 
 `lab` runs one real job on two nodes through each fault, all at once, and gives how much later it ends than with none.
 `ensemble` runs the real daemons in the deterministic simulation, on a site of 20 nodes of which one is sick and cannot
 be replaced, and compares the makespan with that on 19 sound nodes.
+`members` runs eight real members on ten nodes, of which one is a little slower, and tells how each has fared.
 """
 
 import argparse
@@ -110,6 +112,36 @@ def run_in_lab(fault):
         return status.ended_at - status.submitted_at, len(status.incarnations)
 
 
+def run_members(speed, steps):
+    sites = site("kestrel", node_limit=10, max_nodes_per_pilot=1, wall_limit_s=43200), site("marlin", node_limit=1)
+    pilots = [{"site": "kestrel", "nodes": 1, "end_s": 43200}] * 10
+    with (
+        tempfile.TemporaryDirectory() as scratch,
+        running_lab(
+            Path(scratch, "lab"), trace(*sites, initial_pilots=pilots), timing=Timing(idle_pilot_s=3600)
+        ) as lab,
+        Client(lab.home) as client,
+    ):
+        (inputs := Path(scratch, "in")).mkdir()
+        subprocess.run(["mpicc.mpich", "-O2", "-xc", "-", "-o", inputs / "ring"], input=RING.encode(), check=True)
+        job = Job(command=["./ring", str(steps)], ranks=2, input=str(inputs), array="1-8", sites=["kestrel"])
+        job.time = f"{steps // 18}s"
+        ids = client.submit(job)
+        wait_until(lambda: all(each.state == "running" for each in client.jobs(ids)), 300)
+        if speed < 1:
+            lab.fault("node_slow", node=client.status(ids[0]).incarnations[0].nodes[0], factor=speed)
+        for status in client.wait(ids, 3600):
+            assert b"".join(client.logs(status.id)) == b"%d\n" % (2 * sum(range(steps))), status
+            story = client.story(status.id)
+            moves = [
+                f"at {line.at - status.submitted_at:.0f} s, {line.text}" for line in story if line.kind == "stopped"
+            ]
+            cuts = sum(line.kind == "checkpointed" for line in story)
+            print(
+                f"job {status.id}: {status.ended_at - status.submitted_at:.0f} s, {cuts} checkpoints", *moves, sep="; "
+            )
+
+
 def run_ensemble(sickness, seed, steps):
     nodes = 20 if sickness else 19
     provider = LabConfig(address="", poll_s=5)
@@ -128,11 +160,16 @@ def run_ensemble(sickness, seed, steps):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("tier", choices=["lab", "ensemble"])
+    parser.add_argument("tier", choices=["lab", "ensemble", "members"])
     parser.add_argument("faults", nargs="*")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--steps", type=int, default=1800, help="of each member, about a second each")
+    parser.add_argument("--steps", type=int, help="of each member: about a second each, or 55 ms for `members`")
+    parser.add_argument("--speed", type=float, default=0.8, help="of the one node, for `members`")
     args = parser.parse_args()
+    args.steps = args.steps or (7200 if args.tier == "members" else 1800)
+    if args.tier == "members":
+        run_members(args.speed, args.steps)
+        return
     if args.tier == "lab":
         faults = ["none", *(args.faults or list(FAULTS)[1:])]
         with ProcessPoolExecutor(len(faults)) as pool:
