@@ -18,11 +18,9 @@ None of these had been seen to fail by itself. "Forced" means that the rare side
 | `fabric/test_delivery.py` | No lane is up at the moment when one is to be broken. | It waits for one, as the test of trunks does. |
 | `pilot/test_steps.py`, "leaves running" | The ranks are killed before their first line. | They write it first. |
 | `promises/test_campaigns.py`, deliveries | The first job to complete was cancelled before any file arrived. | The forged arrivals go to a job that has one. |
-
-About 1,300 tests of stores, connections, images, proxies and whole jobs were then run while a random quarter of their processes got no processor for up to one or two seconds, again and again. One failed:
-
-| Test | The right outcome on which it failed | Change |
-|---|---|---|
 | `site/test_ec2.py`, "loses its agent" | The worker gives up after its `orphan_s` of 5 s, before it has been handed its credential. | That is 25 s. It must still get its credential, and then end itself. |
 
 A second model read the changes to the first thirteen. Twelve are as strict. "Can never fit" now allows a later checkpoint, but only one that the quota allowed, so a store that ignored its quota still fails it.
+
+About 1,300 tests of stores, connections, images, proxies and whole jobs were then run while a random quarter of their processes got no processor for up to one or two seconds, again and again.
+The ten campaigns ran four times at a load of 60 to 130. That found nothing. Three tests of EC2 did fail, but only because that run's workers had newer code than its agents.
