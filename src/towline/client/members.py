@@ -162,7 +162,7 @@ def _member(
     script: BatchScript | None,
     copies: ScriptCopies,
 ) -> tuple[Member, Contents]:
-    values = _values(number, parameters)
+    values, commands = _values(number, parameters), job.commands
 
     def optional(text: str | None, *, may_be_code: bool = False) -> str | None:
         return fill(text, values, may_be_code=may_be_code) if text else None
@@ -175,8 +175,8 @@ def _member(
     env.update({f"TOWLINE_PARAMETER_{name.upper()}": value for name, value in parameters.items() if value})
     start, seen_env = None, env
     columns, copied = set[str](), list[str]()
-    filled, first = templates.fill(directory, values, columns), fill_command(job.commands[0].argv, values)[0]
-    on_disk = find_script(first, directory) if filled and len(job.commands) == 1 else None
+    filled, first = templates.fill(directory, values, columns), fill_command(commands[0].argv, values)[0]
+    on_disk = find_script(first, directory) if filled and len(commands) == 1 else None
     is_examined = on_disk and (script or not has_directives(on_disk))  # with --no-batch, directives are comments
     filled_text = filled_script(on_disk, directory, filled) if on_disk and is_examined else None
     if script:
@@ -188,8 +188,8 @@ def _member(
     for path in job.bring:
         bundle.add_asked_for(Path(os.path.abspath(fill(path, values))))
     resolver = Resolver(directory, seen_env, machine, bundle, start)
-    programs = [resolver.resolve(each.ranks, fill_command(each.argv, values)) for each in job.commands]
-    for program, command in zip(programs, job.commands, strict=True):
+    programs = [resolver.resolve(each.ranks, fill_command(each.argv, values)) for each in commands]
+    for program, command in zip(programs, commands, strict=True):
         program.cores_per_rank = command.cores_per_rank
         program.memory_per_rank_bytes = parse_size(command.memory_per_rank) if command.memory_per_rank else None
     programs = script.sized(programs[0]) if script else programs
@@ -235,7 +235,7 @@ def _member(
         mpi_version=resolver.mpi_version(),
         neighbour_order=resolver.neighbour_order(),
         input_path=str(directory),
-        name=fill(job.name, values) or os.path.basename(fill_command(job.commands[0].argv, values)[0]),
+        name=fill(job.name, values) or os.path.basename(fill_command(commands[0].argv, values)[0]),
         member=number,
         project=job.project,
         needs_at_least=job.needs_at_least,
@@ -274,7 +274,7 @@ def _member(
         )
     if spec.queue and start:
         spec.queue.writes = [os.path.realpath(fill(path, values)) for path in job.writes]
-        spec.queue.copy = copies.take(fill_command(job.commands[0].argv, values), programs[0], start, directory, filled)
+        spec.queue.copy = copies.take(fill_command(commands[0].argv, values), programs[0], start, directory, filled)
         if spec.queue.copy and number is not None:
             spec.queue.shared_id = copies.shared_id(spec.queue.copy, resolver.code)
     member = Member(spec, directory, {}, named, filled, code=resolver.code)

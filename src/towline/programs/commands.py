@@ -12,6 +12,7 @@ from towline.programs.bundle import Bundle
 from towline.programs.elf import follow_needs, is_static, linkage
 from towline.programs.machine import SETS_IDS, Machine
 from towline.programs.mpi import Evidence
+from towline.programs.parts import Part
 from towline.programs.python import Python, modules_in
 from towline.programs.spare_commands import STANDARD_COMMANDS, commands_in_code
 from towline.protocol.base import Refusal
@@ -127,8 +128,8 @@ class Commands:
     def add_spare(self, programs: Iterable[Path]) -> None:
         """Adds the standard commands, and those that the job's compiled programs seem to start."""
         bundle, machine = self._bundle, self._machine
-        for real, parts in machine.standard_commands(bundle.library_path).items():
-            bundle.add_spare(() if bundle.is_sites(real) else parts)
+        commands = machine.standard_commands(bundle.library_path)
+        bundle.add_spare(set[Part]().union(*(parts for real, parts in commands.items() if not bundle.is_sites(real))))
         self._add_spare_words({word for program in programs for word in machine.commands_in(program)})
 
     def add_spare_from(self, codes: Iterable[str]) -> None:
