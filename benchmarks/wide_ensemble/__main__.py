@@ -7,7 +7,7 @@ import argparse
 from pathlib import Path
 
 from benchmarks.wide_ensemble import deployment, machine, report, users, wire
-from benchmarks.wide_ensemble.timetable import Layout, lay_out
+from benchmarks.wide_ensemble.timetable import LISTED_AFTER_S, Layout, lay_out
 
 
 def parse_arguments():
@@ -29,6 +29,7 @@ def parse_arguments():
     prepare.add_argument("--slots", type=int, default=64, help="on each node")
     prepare.add_argument("--controls", type=int, default=1, help="further members, on pilots that never end")
     prepare.add_argument("--stretch", type=float, default=1, help="pilots live so many times as long")
+    prepare.add_argument("--listed-after-s", type=float, default=LISTED_AFTER_S, help="from a pilot's beginning")
     prepare.add_argument("--seed", type=int, default=1, help="of the timetable")
     prepare.add_argument("--node-path", default="/var/tmp")
 

@@ -18,8 +18,7 @@ from towline.host.home import Home
 from towline.site.providers.base import Site
 from towline.store.server import activity
 
-# A pilot that is listed before its proxies have joined would be cancelled as a request that nobody made.
-_LISTED_AFTER_S = 15
+_LEAST_LIFE_S = 15  # a machine that comes up later than this before a pilot's end waits for the next
 
 
 def run(source, layout, name, disk, out, start_at):
@@ -61,7 +60,7 @@ def _queue(site, layout, now_s):
     timetable = layout.sites[site.name]
     for group in range(len(timetable.first_ends_s)):
         number, begin_s, end_s = timetable.pilot_at(group, now_s)
-        if begin_s + _LISTED_AFTER_S < now_s < end_s + GRACE_S:
+        if begin_s + layout.listed_after_s < now_s < end_s + GRACE_S:
             left = "" if timetable.notice_s else f"{end_s - now_s:.0f}"
             yield f"{site.queue_name(_pilot_name(site, group, number))} running {layout.nodes} {left}\n"
 
@@ -72,7 +71,7 @@ def _node(site, timetable, group, index, start_at):
     while True:
         now_s = time.time() - start_at
         number, begin_s, end_s = timetable.pilot_at(group, now_s)
-        if not begin_s <= now_s < end_s - _LISTED_AFTER_S:
+        if not begin_s <= now_s < end_s - _LEAST_LIFE_S:
             time.sleep(0.2)
             continue
         command = [sys.executable, *site.proxy_arguments(_pilot_name(site, group, number)), str(index)]

@@ -7,6 +7,7 @@ import msgspec
 
 GRACE_S = 3  # from SIGTERM to SIGKILL
 GAP_S = 15  # between a pilot's end and the start of its successor on the same nodes
+LISTED_AFTER_S = 15
 CALM = "calm"  # the site of the control members, whose pilots never end
 _LIVES_S = {"kestrel": 420, "marlin": 300, "pool": 360}
 _POOL_NOTICE_S = 40
@@ -34,6 +35,9 @@ class Layout(msgspec.Struct):
     slots: int  # on each node
     nodes: int  # in each pilot
     sites: dict[str, SiteLayout]
+    # Nobody has asked for these pilots, so only the listing tells an agent their size and deadline. A real queue lists
+    # a pilot at once. The default is that of the earlier runs (journal/waits-around-a-start.md).
+    listed_after_s: float = LISTED_AFTER_S
 
     @classmethod
     def load(cls, home):
@@ -74,4 +78,4 @@ def lay_out(args):
         sites[CALM] = SiteLayout(
             _FOR_EVER_S, [_FOR_EVER_S] * args.controls, 0, first.control, [], first.computers[::-1]
         )
-    return Layout(args.slots, args.nodes, sites)
+    return Layout(args.slots, args.nodes, sites, args.listed_after_s)
