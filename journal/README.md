@@ -60,6 +60,7 @@ Each file records one decision: the problem, the options that were tried with th
 - [Heavy gangs](heavy-gangs.md)
 - [A queue of 100,000 jobs](long-queues.md)
 - [Moving at boundaries](moving-at-boundaries.md)
+- [A pilot outlives a node](lost-nodes.md)
 - [A job stays with one processor vendor](one-vendor.md)
 - [Programs of different sizes in one job](program-sizes.md)
 - [Providers learn from refusals](providers-learn.md)

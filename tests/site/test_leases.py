@@ -123,7 +123,7 @@ def test_a_lifeline_that_broke_is_tied_again(rig):
     assert A in rig.lifelines and rig.pilots["p"].state == "running"
 
 
-def test_a_launch_is_accepted_once_every_node_lists_it_and_a_deaf_node_loses_its_pilot():
+def test_a_launch_is_accepted_once_every_node_lists_it_and_a_deaf_node_is_lost():
     rig, other = Rig(), Incarnation("2", 1)
     rig.run_pilot("p", nodes=2)
     rig.launch(RUN, A, B)
@@ -132,9 +132,9 @@ def test_a_launch_is_accepted_once_every_node_lists_it_and_a_deaf_node_loses_its
     rig.lease(B), rig.advance(TIMING.patience_s)
     assert (rig.accepted, rig.pilots["p"].state) == ([RUN], "running")
     rig.launch(other, A, B)
-    rig.lease(A, other), rig.advance(TIMING.patience_s / 2 + 1)
+    rig.lease(A, other), rig.advance(TIMING.patience_s / 2 + 2 * TIMING.proxy_renewal_s)
     assert rig.pilots["p"].detail == "node 1 does not acknowledge a launch"
-    assert other in [report.incarnation for report in rig.told(Broken)]
+    assert [node.is_lost for node in rig.pilots["p"].nodes] == [False, True]
 
 
 def test_the_queues_word_is_no_proof(rig):

@@ -168,12 +168,12 @@ def test_a_warned_pilot_keeps_its_grace_though_the_queue_calls_it_ended():
     assert rig.pilots["p"].end == "preempted" and Release() in rig.inbox(("p", 0))
 
 
-def test_one_silent_node_loses_the_pilot_only_after_patience():
+def test_the_silence_of_most_nodes_loses_the_pilot_only_after_patience():
     rig = Rig()
-    rig.run_pilot("p", nodes=2)
+    rig.run_pilot("p", nodes=3)
     rig.launch(RUN, ("p", 0))
     rig.lease(("p", 0))
-    rig.beating.remove(("p", 1))
+    rig.beating -= {("p", 1), ("p", 2)}
     rig.advance(TIMING.patience_s - 1)
     assert rig.pilots["p"].state == "running"
     rig.advance(2)

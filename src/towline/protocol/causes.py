@@ -103,7 +103,7 @@ class NodeTrouble(Cause, frozen=True):
 
 
 class NodeUnavailable(NodeTrouble, frozen=True):
-    """Its pilot is ending, has been started afresh, or is busy with something else."""
+    """Its pilot is ending, has lost it, has been started afresh, or is busy with something else."""
 
 
 class NodeFault(NodeTrouble, frozen=True):

@@ -30,7 +30,7 @@ class Ailment(msgspec.Struct, frozen=True):
 
 class NodeInfo(Record):
     endpoint: Endpoint
-    slots: int
+    slots: int  # 0 once its pilot has lost it
     memory_bytes: int = 0
     cpu_flags: list[str] = []
     cores: int = 0  # the physical cores that the proxy may use
@@ -44,6 +44,10 @@ class NodeInfo(Record):
     why_network: str = ""  # how that was chosen, for `sites` and `doctor`
     network_spans_pilots: bool = True  # that provider reaches the nodes of the site's other pilots
 
+    @property
+    def is_lost(self) -> bool:
+        return not self.slots
+
 
 def cannot_fence(nodes: Iterable[NodeInfo]) -> str:
     """Why these nodes take no job of a deployment with several users, and the remedy. Empty if they do."""
@@ -52,7 +56,10 @@ def cannot_fence(nodes: Iterable[NodeInfo]) -> str:
 
 
 class PilotNews(Record):
-    """A pilot's whole state. It is `running` once the proxies of all its nodes have joined, and is lost whole."""
+    """A pilot's whole state. It is `running` once the proxies of all its nodes have joined.
+
+    A node that it loses keeps its place in `nodes`, and `detail` says what became of the last.
+    """
 
     id: PilotId
     state: Literal["queued", "running", "ended"]
@@ -64,12 +71,13 @@ class PilotNews(Record):
     ends_in_s: float | None = None  # until its wall limit or, once warned, its kill
     warned: bool = False
     silent_for_s: float | None = None  # how long one of its proxies has been silent, if so long that it may be dead
+    silent_nodes: list[int] | msgspec.UnsetType = msgspec.UNSET  # which, unless all are. It is never stored
     end: PilotEnd | None = None
     seen_ago_s: float | None = None  # once it has ended: since this agent last saw it run, if it ever did
     most_nodes: int | None = None  # it was refused for its size, and a request for no more than these may start
     least_nodes: int | None = None  # or one for at least these
     is_held: bool = False  # it waits until a person releases it
-    failed_hosts: list[str] = []  # it was lost because the proxies of these nodes failed, while others might not have
+    failed_hosts: list[str] = []  # the proxies of these nodes failed, while others might not have
     detail: str = ""
 
 

@@ -14,6 +14,7 @@ from towline.scheduler import (
     experience,
     explain,
     launching,
+    lost_nodes,
     moves,
     paces,
     queue,
@@ -117,6 +118,7 @@ class Scheduler:
         moves.leave_slow_places(state)
         excess.shed(state)
         sick.review(state)
+        lost_nodes.make_way(state)
         state.changed = state.has_slots_to_refill = False
         self._is_placing = not self.placement.place()
         if self._is_placing:

@@ -8,7 +8,7 @@ import msgspec
 from towline.protocol.intervals import doubled
 from towline.protocol.networks import TCP
 from towline.protocol.site import UNMASKED, PilotNews, cannot_fence
-from towline.scheduler import baselines, costs, events, legs, moves, paces, sick
+from towline.scheduler import baselines, costs, events, legs, lost_nodes, moves, paces, sick
 from towline.scheduler.admission import ranks_per_node, refusal
 from towline.scheduler.backlog import Entry
 from towline.scheduler.components import components_of
@@ -361,6 +361,7 @@ class EventHandlers:
                     site.is_refusing &= not pilot.was_requested
                 if was_queued and site.node_limit:
                     self._check_node_limit(pilot)
+            lost_nodes.note(state, pilot, news)
             if news.ends_in_s is not None:
                 pilot.deadline_s = min(pilot.deadline_s, state.now_s + news.ends_in_s)
             if news.silent_for_s is None:
@@ -368,6 +369,7 @@ class EventHandlers:
                 state.silent.pop(pilot, None)
             else:
                 pilot.silent_since_s, state.silent[pilot] = state.now_s - news.silent_for_s, None
+                pilot.silent_nodes = {pilot.nodes[index] for index in news.silent_nodes} if news.silent_nodes else None
             if news.warned and not pilot.warned:
                 self._pilot_warned(pilot)
 

@@ -189,7 +189,11 @@ def _why_running(state: State, job: Job) -> list[str]:
     if len(gang.sites) > 1:
         basis = "as measured" if frozenset(gang.sites) in job.measured.slowdowns else "by a first estimate"
         lines.append(f"Across these sites a step takes {costs.slowdown(job, gang.sites):.3g} times as long, {basis}.")
-    lines += [f"Pilot {pilot.id} has fallen silent." for pilot in gang.pilots if pilot in state.silent]
+    lines += [
+        f"Pilot {pilot.id} has fallen silent."
+        for pilot in gang.pilots
+        if pilot in state.silent and gang.is_silent_on(pilot)
+    ]
     if job.departure:
         lines.append(f"It is being checkpointed and moved because {job.departure.why}.")
     elif (why := why_to_leave(gang)) and (job.cuts.are_possible or job.spec.uncut_s is not None):
@@ -266,6 +270,11 @@ def _expected_start_s(state: State, job: Job, ahead: list[Job], room: Room) -> f
 
 
 def pilot_reason(state: State, pilot: Pilot) -> str:
+    losses = f"; it has lost {pilot.lost_nodes} of its {pilot.node_count} nodes" if pilot.lost_nodes else ""
+    return _use_of(state, pilot) + losses
+
+
+def _use_of(state: State, pilot: Pilot) -> str:
     site = pilot.site
     if pilot.is_probe and not pilot.nodes:
         return "queued to find out whether the site grants more nodes again"

@@ -14,7 +14,7 @@ from towline.scheduler.components import Components
 from towline.scheduler.events import JobSubmitted, Share
 from towline.scheduler.packing import Packed
 from towline.scheduler.processors import may_suit
-from towline.scheduler.sites import Link, Node, Site
+from towline.scheduler.sites import Link, Node, Pilot, Site
 
 Phase = Literal["waiting", "starting", "running", "stopping"]
 OVERESTIMATE = 3  # users ask for up to about this many times what a job takes
@@ -47,6 +47,10 @@ class Gang:
     @property
     def deadline_s(self) -> float:
         return min((pilot.deadline_s for pilot in self.pilots), default=math.inf)
+
+    def is_silent_on(self, pilot: Pilot) -> bool:
+        """For a silent pilot: whether the silence takes in one of the gang's nodes."""
+        return pilot.silent_nodes is None or any(node in pilot.silent_nodes for node, _ in self.parts)
 
     def memory_bytes(self, job: Job, node: Node, ranks: int) -> int:
         """The memory that the job's ranks take on one of the gang's nodes."""

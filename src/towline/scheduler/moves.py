@@ -94,10 +94,11 @@ def leave_silent_pilots(state: State) -> None:
     """A job waits for a silent pilot for a lease, and then for as long as giving it up would cost."""
     state.next_silence_s = math.inf
     for pilot in list(state.silent) if state.silent else ():
+        spared = [gang for gang, job in pilot.gangs.items() if gang is job.gang and not gang.is_silent_on(pilot)]
         for gang, job in list(pilot.gangs.items()) if pilot.site.reachable else ():
             if gang is not job.gang:
                 state.drop_claim(job)
-            elif job.phase != "stopping":
+            elif job.phase != "stopping" and gang not in spared:
                 cost_s = job.done_s(pilot.silent_since_s) - job.cuts.stored_s
                 if not _has_room_without(job, gang, pilot):
                     cost_s += pilot.site.waits.long_s + aiming.PATIENT_MOVES * costs.usual_move_s(job)
@@ -105,7 +106,7 @@ def leave_silent_pilots(state: State) -> None:
                 if state.now_s < (until_s := pilot.silent_since_s + max(least_s, cost_s)):
                     state.next_silence_s = min(state.next_silence_s, until_s)
                     continue
-                pilot.retiring = True
+                pilot.retiring |= not spared
                 pilot.site.surprises.count()
                 state.stop(job, f"pilot {pilot.id} at {pilot.site.name} fell silent")
 

@@ -9,7 +9,7 @@ A queue that proves not to enforce that limit is asked for no more than fits und
 import itertools
 import math
 
-from towline.scheduler import costs, sizing, uncounted
+from towline.scheduler import costs, lost_nodes, sizing, uncounted
 from towline.scheduler.demand import Demand, Need
 from towline.scheduler.fit import ranks_on_empty
 from towline.scheduler.instructions import RequestPilot
@@ -102,7 +102,8 @@ class Provisioning:
             why = "it was given notice" if has_notice else "it is near its wall limit"
             why = "it fell silent" if pilot in self._state.silent else why
             why = pilot.cannot_fence if self._state.needs_fences and pilot.cannot_fence else why
-            self._state.release(pilot, f"it would exceed the site's {pilot.exceeds}" if pilot.exceeds else why)
+            why = f"it would exceed the site's {pilot.exceeds}" if pilot.exceeds else why
+            self._state.release(pilot, lost_nodes.REPLACED if pilot.exceeds and pilot.lost_nodes else why)
 
     def _watch_queue(self, site: Site, refresh: bool) -> None:
         now_s = self._state.now_s
@@ -152,6 +153,8 @@ class Provisioning:
                 why = "it has too little time left for any waiting job"
             elif pilot in in_the_way or (out_of_requests and pilot.node_count < site.config.max_nodes_per_pilot):
                 why = "a larger pilot is needed in its place"
+            elif pilot.lost_nodes and lost_nodes.leaves_site_short(site, need.slots):
+                why = lost_nodes.REPLACED
             elif idle_s >= state.timing.idle_pilot_s and _is_too_small(pilot, need):
                 why = "its nodes are too small for the jobs that wait"
             elif idle_s >= state.timing.idle_pilot_s and surplus >= pilot.slots:

@@ -34,7 +34,7 @@ def why_useless(pilot: Pilot) -> str:
     """Empty unless all its nodes are sick."""
     if not pilot.nodes or pilot.sick_slots < pilot.slots:
         return ""
-    host = pilot.nodes[0].host
+    host = next(node.host for node in pilot.nodes if node.slots)
     return f"node {host} is sick: {pilot.site.sick_hosts[host]}"
 
 

@@ -41,7 +41,7 @@ class Node:
     free_slots: int
     free_bytes: float
     cpu_flags: frozenset[str]
-    slots: int
+    slots: int  # 0 once its pilot has lost it
     host: str
     is_sick: bool = False  # all its `slots` are then subtracted from `free_slots`
 
@@ -58,6 +58,7 @@ class Pilot:
     slots: int = 0
     free_slots: int = 0
     sick_slots: int = 0
+    lost_nodes: int = 0  # they still count in `node_count`, and are charged for
     started_s: float = 0.0
     launched_s: float = math.inf  # since when the site charges for it, which may be long before its proxies join
     was_requested: bool = False  # by this leader
@@ -66,6 +67,7 @@ class Pilot:
     deadline_s: float = math.inf
     warned: bool = False
     silent_since_s: float = math.inf  # since when one of its proxies has been silent
+    silent_nodes: set[Node] | None = None  # which, unless all are
     retiring: bool = False  # it takes no more jobs
     cannot_fence: str = ""  # the cause and the remedy
     exceeds: str = ""  # the site's limit that has no room for it
@@ -75,7 +77,8 @@ class Pilot:
 
     @property
     def charged_slots(self) -> int:
-        return self.slots or self.node_count * self.site.config.slots_per_node * (self.launched_s < math.inf)
+        unseen_nodes = self.lost_nodes if self.nodes else self.node_count * (self.launched_s < math.inf)
+        return self.slots + unseen_nodes * self.site.config.slots_per_node
 
     def retire_beyond(self, limit: str) -> None:
         self.exceeds, self.retiring = limit, True

@@ -55,6 +55,7 @@ class State:
         self.instructions: list[Instruction] = []
         self.next_departure_s = math.inf
         self.silent: dict[Pilot, None] = {}
+        self.shrunk: dict[Pilot, None] = {}  # the pilots that have lost nodes
         self.next_silence_s = math.inf  # when a job on a silent pilot will have waited long enough
         self.next_home_s = math.inf  # when a job will have waited long enough for slots at its own site
         self.next_budget_s = math.inf  # when the jobs at a site must stop, since its budget ends
@@ -285,6 +286,7 @@ class State:
         site = pilot.site
         del self.pilots[pilot.id]
         self.silent.pop(pilot, None)
+        self.shrunk.pop(pilot, None)
         site.spent_slot_s += pilot.charged_slot_s(self.now_s)
         if pilot.nodes and not pilot.was_used and site.wanted_slots > site.running_slots:
             site.wasted_at_s = self.now_s

@@ -66,8 +66,11 @@ class Budget:
         return [pilot for pilot in self._pilots.live.values() if not pilot.nodes and pilot.launched_at_s is None]
 
     def _slots(self, pilot: Pilot) -> int:
-        unjoined = max(pilot.request.nodes - len(pilot.nodes), 0) * (self.limits.slots_per_node if self.limits else 1)
-        return sum(node.info.slots for node in pilot.nodes.values()) + unjoined
+        """A queue may charge for the nodes that have yet to join, and for those that are lost."""
+        others = max(pilot.request.nodes - len(kept := pilot.kept_nodes), 0)
+        return sum(node.info.slots for node in kept.values()) + others * (
+            self.limits.slots_per_node if self.limits else 1
+        )
 
     def _count(self, left_slot_s: float, now_s: float) -> None:
         if left_slot_s == math.inf:

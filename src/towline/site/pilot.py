@@ -3,6 +3,7 @@
 from dataclasses import dataclass, field
 from typing import Literal
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from towline.protocol.causes import PilotEnd
@@ -21,6 +22,12 @@ class Node:
     retie_at_s: float = 0.0
     retie_gap_s: float = 0.0
     dead: bool = False
+    failure: str = ""  # why it cannot go on
+    failed_at_s: float = 0.0
+
+    def fail(self, why: str, at_s: float) -> None:
+        if not self.failure:
+            self.failure, self.failed_at_s = why, at_s
 
 
 @dataclass
@@ -41,7 +48,7 @@ class Pilot:
     starting_at_s: float | None = None
     deadline_s: float | None = None
     kill_at_s: float | None = None  # once warned
-    is_quiet: bool = False  # as last reported
+    quiet_nodes: list[int] = field(default_factory=list)  # as last reported
     end: PilotEnd | None = None
     detail: str = ""
     most_nodes: int | None = None  # these two are as in PilotNews, if it was refused before the queue listed it
@@ -60,12 +67,18 @@ class Pilot:
     def whole(self) -> bool:
         return self.request.nodes > 0 and all(index in self.nodes for index in range(self.request.nodes))
 
+    @property
+    def kept_nodes(self) -> dict[int, Node]:
+        return {index: node for index, node in self.nodes.items() if not node.info.is_lost}
+
     def silence_s(self, now_s: float) -> float:
-        """The silence of the pilot's quietest node, since a pilot is lost whole."""
-        return max((now_s - node.heard_at_s for node in self.nodes.values()), default=0.0)
+        """That of the quietest node that it has not lost."""
+        return max((now_s - node.heard_at_s for node in self.kept_nodes.values()), default=0.0)
 
     def blame(self, nodes: list[Node]) -> None:
-        self.failed_hosts = [node.info.host_name for node in nodes if node.info.host_name]
+        """A proxy that has ended shows nothing against its host, since anyone may have killed it."""
+        hosts = (node.info.host_name for node in nodes if node.info.host_name and not node.dead)
+        self.failed_hosts = list(dict.fromkeys([*self.failed_hosts, *hosts]))
 
     def likely_end(self, now_s: float, slack_s: float) -> PilotEnd:
         if self.listed and self.listed.end:
@@ -89,7 +102,8 @@ class Pilot:
             proxies_up_s=None if self.proxies_began_at_s is None else now_s - self.proxies_began_at_s,
             ends_in_s=max(0.0, ends_at_s - now_s) if running and ends_at_s is not None else None,
             warned=self.kill_at_s is not None,
-            silent_for_s=self.silence_s(now_s) if self.is_quiet else None,
+            silent_for_s=self.silence_s(now_s) if self.quiet_nodes else None,
+            silent_nodes=self.quiet_nodes if 0 < len(self.quiet_nodes) < len(self.kept_nodes) else UNSET,
             end=self.end,
             seen_ago_s=now_s - self.seen_at_s if self.end and self.seen_at_s is not None else None,
             most_nodes=self.listed.most_nodes if self.listed else self.most_nodes,

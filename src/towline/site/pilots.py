@@ -4,12 +4,16 @@
 - While heartbeats flow, only the queue's explicit word ends it, and not before a kill that it was warned of.
 - A silent pilot ends as soon as anything explains the silence, and after `patience_s` if nothing does.
   The coordinator hears of the silence sooner, and moves the jobs that have less to lose than to wait.
+- A node fails if its proxy dies, takes no launch, or is silent for `patience_s`. A pilot that is not about to end
+  goes on without it, once half of its nodes have been heard to outlive that. A lost node never comes back.
 - Silence counts only while the agent `is_trusted`. One that no coordinator leases to may have been replaced, and then
   the pilots that it does not hear are its successor's.
 - That a pilot has ended is no proof that its processes have. Only the end of a lifeline is.
 """
 
 from collections.abc import Callable
+
+from msgspec.structs import replace
 
 from towline.protocol.base import PilotId, Refusal
 from towline.protocol.causes import PilotEnd
@@ -48,6 +52,8 @@ class Pilots:
     def join(self, link: int, join: Join, now_s: float) -> None:
         pilot = self.get(join.pilot) or self.add(PilotRequest(id=join.pilot, nodes=0), now_s)
         node = pilot.nodes.get(join.node)
+        if node and node.info.is_lost:
+            raise Refusal(f"pilot {pilot.id} has gone on without node {join.node}", RELEASED)
         if node and node.instance != join.instance:
             if node.link is None:
                 self.end(pilot, "lost", "the queue started it afresh", now_s)
@@ -74,7 +80,7 @@ class Pilots:
         self.start_if_whole(pilot, now_s)
 
     def note_info(self, pilot: Pilot, index: int, info: NodeInfo) -> None:
-        if pilot.nodes[index].info != info:
+        if pilot.nodes[index].info != info and not pilot.nodes[index].info.is_lost:
             pilot.nodes[index].info = info
             if pilot.state == "running":
                 self._on_change(pilot)
@@ -107,17 +113,28 @@ class Pilots:
             node.has_lifeline = True
             self._do(TieLifeline(key, node.info.endpoint, node.instance))
 
-    def lifeline_ended(self, key: NodeKey, died: bool, now_s: float) -> bool:
-        """Returns whether the node's proxy, and so each of its ranks, is proven dead."""
+    def lifeline_ended(self, key: NodeKey, died: bool, now_s: float) -> None:
         pilot, node = self.get(key[0]), self.node(key)
         if not pilot or not node:
-            return False
+            return
         node.has_lifeline, node.dead = False, died
         node.retie_at_s = now_s + node.retie_gap_s
         node.retie_gap_s = min(2 * node.retie_gap_s + self._timing.first_agent_retry_s, self._timing.patience_s)
         if died:
-            self.end(pilot, self._likely_end(pilot, now_s), f"the proxy of node {key[1]} has ended", now_s)
-        return died
+            self.fail_node(pilot, key[1], f"the proxy of node {key[1]} has ended", now_s)
+
+    def is_written_off(self, key: NodeKey) -> bool:
+        """Whether the node's proxy, and so each of its ranks, is proven dead, and the pilot's news tells of a loss.
+
+        The coordinator must hear of the loss before it hears that ranks are gone, or it might blame their program.
+        """
+        pilot, node = self.get(key[0]), self.node(key)
+        return bool(pilot and node and node.dead and (pilot.state == "ended" or node.info.is_lost))
+
+    def fail_node(self, pilot: Pilot, index: int, why: str, now_s: float) -> None:
+        if pilot.state != "ended" and index in pilot.kept_nodes:
+            pilot.nodes[index].fail(why, now_s)
+            self._judge(pilot, now_s)
 
     def listed(self, pilot: Pilot, listed: Listed, asked_at_s: float, now_s: float) -> None:
         pilot.listed, pilot.misses = listed, 0
@@ -151,8 +168,11 @@ class Pilots:
 
     def _judge(self, pilot: Pilot, now_s: float) -> None:
         timing = self._timing
-        silence_s = pilot.silence_s(now_s)
-        quiet = not pilot.nodes or silence_s > timing.quiet_proxy_s
+        for index, node in pilot.kept_nodes.items() if self.is_trusted else ():
+            if (silence_s := now_s - node.heard_at_s) > max(timing.patience_s, timing.quiet_proxy_s):
+                node.fail(f"the proxy of node {index} has been silent for {silence_s:.0f} s", node.heard_at_s)
+        failed = [node for node in pilot.kept_nodes.values() if node.failure]
+        quiet = not pilot.nodes or pilot.silence_s(now_s) > timing.quiet_proxy_s
         in_grace = pilot.kill_at_s is not None and now_s < pilot.kill_at_s and bool(pilot.links)
         ends_at_s = pilot.deadline_s if pilot.kill_at_s is None else pilot.kill_at_s
         setup_s = pilot.listed.setup_s if pilot.listed else 0.0
@@ -162,10 +182,11 @@ class Pilots:
             detail = "it vanished from the queue"
         elif pilot.nodes and quiet and ends_at_s is not None and now_s > ends_at_s:
             detail = "it fell silent when its time was up"
-        elif self.is_trusted and quiet and silence_s > timing.patience_s:
-            detail = f"a proxy has been silent for {silence_s:.0f} s"
-            silent = [node for node in pilot.nodes.values() if now_s - node.heard_at_s > timing.quiet_proxy_s]
-            pilot.blame(silent if len(silent) <= max(1, len(pilot.nodes) // 2) else [])
+        elif failed and not self._may_outlive_failures(pilot, now_s):
+            detail = min(failed, key=lambda node: node.failed_at_s).failure
+            suspects = [pilot.nodes[index] for index in self._in_doubt(pilot, now_s)]
+            is_few = len(suspects) <= max(1, len(pilot.nodes) // 2) and not any(node.dead for node in failed)
+            pilot.blame(suspects if is_few else [])
         elif (
             self.is_trusted
             and pilot.state == "queued"
@@ -177,12 +198,34 @@ class Pilots:
                 " The others may have no route to it, or run another release of Towline"
             )
         else:
-            self.wants_poll |= quiet and bool(pilot.nodes)
-            if pilot.state == "running" and pilot.is_quiet != quiet:
-                pilot.is_quiet = quiet
+            self.wants_poll |= bool(failed or (quiet and pilot.nodes))
+            for node in failed:
+                self._lose_if_outlived(pilot, node)
+            if pilot.state == "running" and pilot.quiet_nodes != (in_doubt := self._in_doubt(pilot, now_s)):
+                pilot.quiet_nodes = in_doubt
                 self._on_change(pilot)
             return
         self.end(pilot, self._likely_end(pilot, now_s), detail, now_s)
+
+    def _in_doubt(self, pilot: Pilot, now_s: float) -> list[int]:
+        since_s = now_s - self._timing.quiet_proxy_s
+        return sorted(index for index, node in pilot.kept_nodes.items() if node.failure or node.heard_at_s < since_s)
+
+    def _may_outlive_failures(self, pilot: Pilot, now_s: float) -> bool:
+        """What strikes most of its nodes together is the pilot's own end."""
+        kept, in_doubt = pilot.kept_nodes, set(self._in_doubt(pilot, now_s))
+        sound = [node for index, node in kept.items() if index not in in_doubt and node.link is not None]
+        return pilot.state == "running" and self._likely_end(pilot, now_s) == "lost" and 2 * len(sound) >= len(kept)
+
+    def _lose_if_outlived(self, pilot: Pilot, node: Node) -> None:
+        """A queue kills a pilot's proxies one by one, so the others must have sent a heartbeat well afterwards."""
+        kept, since_s = pilot.kept_nodes.values(), node.failed_at_s + self._timing.proxy_renewal_s
+        if 2 * sum(not each.failure and each.heard_at_s > since_s for each in kept) >= len(kept):
+            node.info, pilot.detail = replace(node.info, slots=0, ailment=None), node.failure
+            pilot.blame([node])
+            if node.link is not None:
+                self._do(Send(node.link, Release()))
+            self._on_change(pilot)
 
     def _likely_end(self, pilot: Pilot, now_s: float) -> PilotEnd:
         return pilot.likely_end(now_s, slack_s=self._timing.deadline_slack_s)

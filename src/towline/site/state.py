@@ -111,7 +111,8 @@ class AgentState:
             case ev.ProxyHangUp():
                 self.pilots.hang_up(event.link)
             case ev.LifelineEnd():
-                if self.pilots.lifeline_ended(event.node, event.died, now_s):
+                self.pilots.lifeline_ended(event.node, event.died, now_s)
+                if self.pilots.is_written_off(event.node):
                     self.leases.node_died(event.node, now_s)
             case ev.Connection():
                 self._greet(now_s)
@@ -160,12 +161,11 @@ class AgentState:
         for key in self.leases.deaf_nodes(now_s - self._timing.deaf_proxy_s):
             pilot, node = self.pilots.get(key[0]), self.pilots.node(key)
             if pilot and node and now_s - node.heard_at_s < self._timing.quiet_proxy_s:
-                pilot.blame([node])
-                self.pilots.end(pilot, "lost", f"node {key[1]} does not acknowledge a launch", now_s)
+                self.pilots.fail_node(pilot, key[1], f"node {key[1]} does not acknowledge a launch", now_s)
 
     def _has_heard_all(self) -> bool:
         return self.requests.has_polled and all(
-            pilot.whole and len(pilot.links) == len(pilot.nodes)
+            pilot.whole and all(node.link is not None for node in pilot.kept_nodes.values())
             for pilot in self.pilots.live.values()
             if pilot.nodes or pilot.starting_at_s is not None
         )
@@ -255,7 +255,7 @@ class AgentState:
     def _forget_dead_nodes(self, now_s: float) -> None:
         """Nodes may have died before a launch named them."""
         for key in [key for run in self.leases.runs.values() if run.stopped for key in run.holders]:
-            if (node := self.pilots.node(key)) and node.dead:
+            if self.pilots.is_written_off(key):
                 self.leases.node_died(key, now_s)
 
     def _from_proxy(self, link: int, message: ev.ProxyMessage, now_s: float) -> None:
@@ -278,8 +278,8 @@ class AgentState:
                 self.leases.excuse_absence(key)
                 for incarnation in message.incarnations:
                     self.leases.adopt(key, incarnation, now_s)
-            case RenewNodeLease() if pilot.state == "ended":
-                self._out.append(ev.Answer(link, Refusal(f"pilot {pilot.id} has ended", RELEASED)))
+            case RenewNodeLease() if pilot.state == "ended" or pilot.nodes[key[1]].info.is_lost:
+                self._out.append(ev.Answer(link, Refusal(f"pilot {pilot.id} has ended on this node", RELEASED)))
             case RenewNodeLease():
                 lease = self.leases.grant(key, message.incarnations, now_s)
                 lease.paid_for_s = self.budget.paid_for_s(now_s)
@@ -287,7 +287,7 @@ class AgentState:
                 self._out.append(ev.Answer(link, lease))
             case Checked():
                 self.pilots.note_info(pilot, key[1], replace(pilot.nodes[key[1]].info, ailment=message.ailment))
-            case Warned():
+            case Warned() if not pilot.nodes[key[1]].info.is_lost:
                 self.pilots.warn(pilot, now_s + message.killed_in_s)
         if isinstance(message, Join | NodeReports):
             for report in message.reports:
@@ -302,6 +302,8 @@ class AgentState:
             self.leases.pilot_ended(pilot.id, pilot.end or "lost")
             if (pilot.end == "lost" or (pilot.end == "refused" and pilot.listed)) and not pilot.whole:
                 self.requests.setback(f"pilot {pilot.id} never ran: {pilot.detail}", self._now_s)
+        for key in filter(self.pilots.is_written_off, [(pilot.id, index) for index in pilot.nodes]):
+            self.leases.node_died(key, self._now_s)
 
     # While there is no connection nothing is kept to send, because the next greeting holds the whole state.
     def _note(self, pilot: Pilot) -> None:

@@ -91,7 +91,9 @@ class Coordinator:
         self._room = Room(context, replication, self._retention, self._lifecycle)
         incarnations = self._lifecycle.incarnations
         self._steering = Steering(context, replication, incarnations)
-        self._pilots = Pilots(context, incarnations.pilot_ended, incarnations.missing_pilots, incarnations.sick)
+        self._pilots = Pilots(
+            context, incarnations.pilot_ended, incarnations.node_lost, incarnations.missing_pilots, incarnations.sick
+        )
         self._recounts = Recounts(context, replication, self._retention)
         self._submissions = Submissions(context, replication, self._retention, self._recounts)
         self._queue_calls = QueueCalls(context, self._submissions, self._recounts)

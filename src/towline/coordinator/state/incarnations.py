@@ -28,7 +28,7 @@ from towline.coordinator.state.storage.places import Place
 from towline.coordinator.state.storage.replication import Replication
 from towline.protocol import stops
 from towline.protocol.base import Incarnation, JobId, PilotId
-from towline.protocol.causes import CutProblem, NetworkFault, NodeUnavailable, OutputNotStored, PilotEnded, Stall
+from towline.protocol.causes import CutProblem, NetworkFault, Node, NodeUnavailable, OutputNotStored, PilotEnded, Stall
 from towline.protocol.orders import Paced, Profile, Stop
 from towline.protocol.timeline import RunSpan
 from towline.scheduler import events as news
@@ -77,8 +77,8 @@ class Incarnations:
         self.missing_pilots: dict[PilotId, float] = {}  # since when their agents have had no word of them
         self._at_site: dict[str, dict[JobId, Active]] = {}
         self._on_pilot: dict[str, dict[JobId, Active]] = {}
-        # The last to have stopped for lost messages: when, and on which pilots. A pilot's end may yet explain that.
-        self._severed = deque[tuple[float, Incarnation, list[PilotId]]](maxlen=_MOST_SEVERED)
+        # The last to have stopped for lost messages, and when. The end of a pilot or a node may yet explain that.
+        self._severed = deque[tuple[float, IncarnationRecord]](maxlen=_MOST_SEVERED)
         self.early = EarlyLaunches(context, replication)
         self.dispatch = Dispatch(context, replication)
         self.sick = SickNodes(context)
@@ -239,10 +239,27 @@ class Incarnations:
         cause = PilotEnded(pilot.site, pilot.news.id, pilot.news.end or "lost", pilot.news.detail)
         for active in list(self._on_pilot.get(pilot.news.id, {}).values()):
             self._context.apply(active.job, events.Disturbed(cause))
-        for at_s, incarnation, pilots in self._severed if cause.end != "released" else ():
-            is_explained = cause.pilot in pilots and self._context.now_s < at_s + self._context.timing.patience_s
-            if is_explained and (job := self._context.tables.jobs.at_hand(incarnation.job)) and not job.outcome:
-                self._context.narrate(job, "explained", f"{cause}, which cut off ranks of epoch {incarnation.epoch}")
+        if cause.end != "released":
+            self._explain_severed(cause, lambda incarnation: cause.pilot in incarnation.pilots)
+
+    def node_lost(self, pilot: Pilot, index: int) -> None:
+        news, info = pilot.news, pilot.news.nodes[index]
+        node = Node(pilot.site, news.id, index, info.endpoint.address, info.host_name)
+        cause = NodeUnavailable(f"{node} was lost" + (news.detail and f" ({news.detail})"), node)
+
+        def has_it(incarnation: IncarnationRecord) -> bool:
+            return any((each.pilot, each.node) == (news.id, index) for each in incarnation.nodes)
+
+        for active in [each for each in self._on_pilot.get(news.id, {}).values() if has_it(each.incarnation)]:
+            self._context.apply(active.job, events.Disturbed(cause))
+        self._explain_severed(cause, has_it)
+
+    def _explain_severed(self, cause: stops.StopCause, was_struck: Callable[[IncarnationRecord], bool]) -> None:
+        context = self._context
+        for at_s, incarnation in self._severed:
+            is_explained = context.now_s < at_s + context.timing.patience_s and was_struck(incarnation)
+            if is_explained and (job := context.tables.jobs.at_hand(incarnation.id.job)) and not job.outcome:
+                context.narrate(job, "explained", f"{cause}, which cut off ranks of epoch {incarnation.id.epoch}")
 
     def gone(self, job: Job, site: str, agent: str) -> None:
         if job.is_live:  # a lease that names it may be on its way to the agent, so only an answer to Stop is proof
@@ -325,7 +342,7 @@ class Incarnations:
         elif job.ranks == "stopping":
             self._fence(self.active[job.id])
             if isinstance(job.incarnation.stop_cause, NetworkFault):
-                self._severed.append((self._context.now_s, job.incarnation.id, list(job.incarnation.pilots)))
+                self._severed.append((self._context.now_s, job.incarnation))
         elif job.ranks == "gone":
             self._retire(self.active.pop(job.id))
 

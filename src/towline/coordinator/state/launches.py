@@ -26,7 +26,8 @@ def assignments(tables: Tables, shares: Sequence[Share]) -> list[Assignment]:
         pilot = tables.pilots.get(share.pilot)
         if pilot is None or pilot.released or share.node >= len(pilot.news.nodes):
             return []
-        info = pilot.news.nodes[share.node]
+        if (info := pilot.news.nodes[share.node]).is_lost:
+            return []
         nodes.append(
             Assignment(pilot=share.pilot, node=share.node, endpoint=info.endpoint, held=in_ranges(share.ranks))
         )

@@ -45,7 +45,7 @@ class Views:
                 status.pilots_queued += 1
             elif status:
                 status.pilots_running += 1
-                status.slots += pilot.slots
+                status.slots += sum(node.slots for node in pilot.news.nodes)
             if status:
                 status.granted_slot_s += pilot.granted_slot_s(self._context.unix_s)
         placed = [

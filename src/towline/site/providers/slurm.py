@@ -184,13 +184,21 @@ class SlurmProvider:
             "propagate": "NONE",  # or the ranks would get the login node's limits on memory and CPU time
         }
         chosen = [f"--{name}={value}" for name, value in options.items() if value]
-        return [*chosen, *config.options, "--no-requeue", f"--job-name={self._site.queue_name(request.id)}"]
+        return [
+            *chosen,
+            "--no-kill",
+            *config.options,
+            "--no-requeue",
+            f"--job-name={self._site.queue_name(request.id)}",
+        ]
 
     def _script(self, request: PilotRequest) -> str:
         proxy = shell.proxy_line(self._site, self._config, request.id, '"$SLURM_NODEID"')
         each_node = f"--nodes={request.nodes} --ntasks={request.nodes} --ntasks-per-node=1"
         cores = f"--cpus-per-task={self._site.config.slots_per_node} --cpu-bind=none --mem=0"  # 0: all the memory
-        srun = f"srun {each_node} {cores} --mpi=none --export=ALL /bin/bash -c {shlex.quote(f'exec {proxy}')}"
+        each_alone = "--no-kill --kill-on-bad-exit=0 --wait=0"  # whatever the centre's defaults: the agent judges that
+        command = f"/bin/bash -c {shlex.quote(f'exec {proxy}')}"
+        srun = f"srun {each_node} {cores} {each_alone} --mpi=none --export=ALL {command}"
         granted_mb = "${SLURM_MEM_PER_NODE:-$((SLURM_MEM_PER_CPU * SLURM_CPUS_ON_NODE))}"
         wants_all = re.search(r"(^| )--mem[= ]0[KMGT]?( |$)", " ".join(self._config.options))
         start = f"""export TOWLINE_MEMORY_MB={_LEAST_NODE_MEMORY if wants_all else granted_mb}

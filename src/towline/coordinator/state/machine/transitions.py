@@ -47,6 +47,7 @@ from towline.protocol.causes import (
     NetworkFault,
     NodeFault,
     NodeTrouble,
+    NodeUnavailable,
     PilotEnded,
 )
 from towline.protocol.jobs import IncarnationStatus
@@ -128,7 +129,9 @@ def stop(change: Change, event: events.StopWanted) -> None:
 
 def disturb(change: Change, event: events.Disturbed) -> None:
     change.incarnation.disturbed = True
-    if isinstance(event.cause, PilotEnded) and isinstance(change.incarnation.stop_cause, NetworkFault):
+    if isinstance(event.cause, PilotEnded | NodeUnavailable) and isinstance(
+        change.incarnation.stop_cause, NetworkFault
+    ):
         change.incarnation.stop_cause = event.cause  # the ranks on other nodes are often the first to notice
     _stop(change, event.cause)
 

@@ -21,10 +21,15 @@ DEADLINE_SLACK_S = 1.0  # a deadline that moves by less is not stored again
 
 class Pilots:
     def __init__(
-        self, context: Context, on_end: Callable[[Pilot], None], missing_s: dict[PilotId, float], sick: SickNodes
+        self,
+        context: Context,
+        on_end: Callable[[Pilot], None],
+        on_lost_node: Callable[[Pilot, int], None],
+        missing_s: dict[PilotId, float],
+        sick: SickNodes,
     ) -> None:
         self._context, self._sick = context, sick
-        self._on_end = on_end
+        self._on_end, self._on_lost_node = on_end, on_lost_node
         self._pilots = context.tables.pilots
         self._ordered_s: dict[PilotId, float] = {}  # the pilots with an order outstanding
         self._missing_s = missing_s  # the pilots that their agent's hello left out
@@ -115,8 +120,12 @@ class Pilots:
             self._missing_s.pop(news.id, None)
             if news.id in context.unseen_pilots:
                 self._listed_s.setdefault(news.id, context.now_s)
+            nodes = enumerate(zip(pilot.news.nodes, news.nodes, strict=False))
+            newly_lost = [index for index, (before, node) in nodes if node.is_lost and not before.is_lost]
             if self._take_in(pilot, news):
                 self._pilots.put(news.id, pilot)
+            for index in newly_lost:
+                self._on_lost_node(pilot, index)
             if not pilot.released:
                 self._ordered_s.pop(news.id, None)
                 self._tell_scheduler(site, news)
@@ -174,9 +183,10 @@ class Pilots:
         unix_s, was_warned = self._context.unix_s, pilot.news.warned
         before = (pilot.acknowledged, pilot.news.state, pilot.news.nodes, pilot.news.warned, pilot.launched_at)
         self._note_launch(pilot, news)
-        pilot.acknowledged, pilot.news = True, news
+        pilot.acknowledged, pilot.news = True, msgspec.structs.replace(news, silent_nodes=msgspec.UNSET)
         if news.state == "running":
-            pilot.slots = sum(node.slots for node in news.nodes)
+            if not any(node.is_lost for node in news.nodes) or not pilot.slots:  # it is billed for those too
+                pilot.slots = sum(node.slots for node in news.nodes)
             if pilot.started_at is None:
                 self._context.edit_site(pilot.site).cannot_fence = cannot_fence(news.nodes)
                 networks.note_choice(self._context.edit_site(pilot.site), pilot)
@@ -201,7 +211,7 @@ class Pilots:
         self._ordered_s.pop(news.id, None)
         self._missing_s.pop(news.id, None)
         self._note_launch(pilot, news)
-        pilot.news = msgspec.structs.replace(news, nodes=[])
+        pilot.news = msgspec.structs.replace(news, nodes=[], silent_nodes=msgspec.UNSET)
         pilot.ended_at = self._ended_at(pilot, news)
         past.put(news.id, pilot)
         if len(past) > MAX_PAST_PILOTS:

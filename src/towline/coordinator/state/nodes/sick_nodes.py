@@ -50,8 +50,10 @@ class SickNodes:
 
     def note_pilot(self, site: str, news: PilotNews) -> None:
         """Call it before the news is stored, since the end of a pilot may be told again and again."""
-        for host in news.failed_hosts if news.id in self._context.tables.pilots else ():
-            self.rest((site, host), f"pilot {news.id} was lost there: {news.detail}")
+        known = self._context.tables.pilots.get(news.id)
+        for host in [host for host in news.failed_hosts if host not in known.news.failed_hosts] if known else ():
+            what = "was lost" if news.state == "ended" else "lost a node"
+            self.rest((site, host), f"pilot {news.id} {what} there: {news.detail}")
         if self._note_nodes(site, news):
             self._announce()
 
