@@ -27,7 +27,6 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from towline.host.cpu import can_mask_cpuid, cpu_flags
 from towline.pilot.image import baseline, codec, pages
-from towline.pilot.image.address_space import SavedRun
 from towline.pilot.image.buffers import Buffer
 from towline.pilot.image.page_table import PageTable
 from towline.pilot.page import NodePage
@@ -123,7 +122,7 @@ def hash_rows(data, _):
 
 def pass_rows(data, _):
     """From a frozen buffer to hashed chunks, with the page table's upkeep; and from chunks to checked pages."""
-    key, buffer, runs = codec.Key(), Buffer(), [SavedRun(1 << 30, len(data), False)]
+    key, buffer, runs = codec.Key(), Buffer(), np.array([(1 << 30, len(data), False)])
     for _ in ("small pages", "huge pages"):
         buffer.allocate(len(data), math.inf)
     smooth = 15 + np.sin(np.arange(len(data) // 8) / 3000)

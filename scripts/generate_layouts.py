@@ -28,6 +28,7 @@ SHARED = {
         "image/pids.c": "id_pair id_window HOST_PID_BITS NOBODY",
         "launcher/launcher.c": "question answer DATA_BYTES OPEN_FILE WAIT...",
         "pages/chunks.c": "page open_chunk PAGE_BYTES KEY_BYTES MAX_SLOTS NOT_STORED WITH_SSE2...",
+        "pages/regions.c": "output region",
     },
     "files": {
         "files/file_table.h": "file_table more_files new_times SLOTS... LOG_BYTES... SLOTS_PER_MARK FILTER_STEPS"

@@ -1,6 +1,5 @@
 """A cut stores only the pages that have changed, and is still whole by itself."""
 
-import os
 import re
 import shutil
 import sys
@@ -157,12 +156,12 @@ print(all(memory[at] == at % 251 + 1 for at in places), memory[1 << 39], len(lar
 async def test_a_sparse_mapping_of_a_tebibyte_moves(job, monkeypatch, kernel):
     if kernel == "without":
         monkeypatch.setattr(pagemap, "_PAGEMAP_SCAN", pagemap._PAGEMAP_SCAN + 1)
-    read, read_bytes = os.pread, []
-    monkeypatch.setattr(os, "pread", lambda fd, size, offset: read_bytes.append(size) or read(fd, size, offset))
+    list_pages, listed = pagemap.list_pages, []
+    monkeypatch.setattr(pagemap, "list_pages", lambda pid, spans: listed.extend(spans) or list_pages(pid, spans))
     await job.start(sys.executable, "-c", SPARSE)
     await job.until_printed("ready")
     await job.cut()
-    assert sum(read_bytes) < (1 << 40) // 4096 * 8 / 20
+    assert 0 < sum(end - start for start, end in listed) < (1 << 40) / 20
     await job.move()
     job.go_on()
     assert await job.output() == "ready\nTrue 0 1\n"

@@ -402,7 +402,7 @@ async def test_an_empty_datagram_is_not_lost_by_a_second_cut(job):
 async def test_memory_with_an_unknown_flag_is_refused(job, monkeypatch):
     """As a later kernel's might be. The flag of a stack stands in for it."""
     monkeypatch.setattr(address_space, "_KNOWN_FLAGS", address_space._KNOWN_FLAGS - {b"gd"})
-    address_space._mapping_for.cache_clear()
+    address_space._arguments_for.cache_clear()
     await start_python(job, "")
     with pytest.raises(CannotCut, match="has memory with the kernel's flag 'gd'"):
         await job.cut()

@@ -17,6 +17,7 @@ from towline.pilot.image import buffers
 from towline.pilot.image.packing import unpack
 from towline.pilot.image.page_table import RUN
 from towline.pilot.image.records import IMAGE_VERSION, CannotRestore, NodeImages, RankImage, decode
+from towline.pilot.memory import own_bytes
 
 MB = 1 << 20
 ARRAYS = """
@@ -46,6 +47,20 @@ before = digest()
 print("changed", flush=True)
 wait_for("go")
 print(digest() == before)
+"""
+# Half of its pages keep changing, so a later cut also stores the other half again.
+SWEEPING = """
+import os, time
+state = bytearray(before := os.urandom(24 << 20))
+def marks(step): return bytes([step % 256]) * (len(state) // 8192)
+state[::8192], step = marks(0), 0
+print("ready", flush=True)
+while not os.path.exists("go") and state[::8192] == marks(step):
+    state[::8192] = marks(step := step + 1)
+    time.sleep(0.002)
+expected = bytearray(before)
+expected[::8192] = marks(step)
+print(state == expected)
 """
 COUNTER = "import time\nfor n in range(10**6): print(n, flush=True); time.sleep(0.002)"
 
@@ -87,6 +102,43 @@ async def test_ranks_stay_parked_until_stored_when_memory_is_short(job, monkeypa
     assert job.printed[0] == printed
     await frozen.store(job.store)
     await job.until_printed(f"{printed.count(10) + 5}\n")
+
+
+def leave_room_for(monkeypatch, job, share):
+    """The node can spare this share of what the buffers lack now."""
+    ranks_bytes = sum(map(own_bytes, job.processes.pids().values()))
+    monkeypatch.setattr(buffers, "spare_bytes", lambda: int((0.5 + share) * ranks_bytes))
+
+
+async def test_ranks_stay_parked_only_for_what_does_not_fit(job, monkeypatch):
+    await job.start(sys.executable, "-c", CHANGING, ranks=2)
+    for rank in range(2):
+        await job.until_printed("ready", rank)
+    leave_room_for(monkeypatch, job, 0.7)
+    put, parked_bytes = job.store.put_some, []
+
+    async def put_some(*arguments):
+        done = await put(*arguments)
+        parked_bytes.extend(size_bytes for _, size_bytes in done if job.processes._parked.remotes)
+        return done
+
+    monkeypatch.setattr(job.store, "put_some", put_some)
+    await job.cut()
+    assert 10 * MB < sum(parked_bytes) < 40 * MB < 80 * MB < job.store.put_bytes
+
+
+@pytest.mark.parametrize("shares", [(0.5, 0), (0.1, 0.6), (0, 0.3)])
+async def test_a_cut_that_fits_in_part_holds_the_memory_of_one_instant(job, monkeypatch, shares):
+    await job.start(sys.executable, "-c", SWEEPING, ranks=2)
+    for rank in range(2):
+        await job.until_printed("ready", rank)
+    for share in shares:
+        leave_room_for(monkeypatch, job, share)
+        checkpoint = await job.cut()
+    job.store.keep_only(checkpoint.manifest)
+    await job.restore(checkpoint)
+    job.go_on()
+    assert [await job.output(rank) for rank in range(2)] == ["ready\nTrue\n"] * 2
 
 
 @pytest.mark.parametrize("meanwhile", ["nothing", "one rank grows", "memory runs short"])

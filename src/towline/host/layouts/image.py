@@ -282,3 +282,23 @@ class OpenChunk(ctypes.Structure):
         ("slots", ctypes.c_int64),
         ("table", ctypes.c_uint16 * 4096),
     ]
+
+
+class Output(ctypes.Structure):
+    __slots__ = ()
+    _fields_ = [
+        ("data", ctypes.c_uint64),
+        ("size_bytes", ctypes.c_uint64),
+    ]
+
+
+class Region(ctypes.Structure):
+    __slots__ = ()
+    _fields_ = [
+        ("start", ctypes.c_uint64),
+        ("end", ctypes.c_uint64),
+        ("offset", ctypes.c_uint64),
+        ("own_bytes", ctypes.c_uint64),
+        ("is_shared", ctypes.c_uint64),
+        ("has_guards", ctypes.c_uint64),
+    ]

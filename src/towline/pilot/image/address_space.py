@@ -1,28 +1,21 @@
 """Decides, for a parked process, how each mapping comes back and which pages must be saved."""
 
-import bisect
 import mmap
 import os
 import stat
 from collections.abc import Sequence
 from functools import lru_cache
-from typing import NamedTuple
 
-import msgspec
+import numpy as np
+from msgspec.structs import replace
 
 from towline.pilot.files.replica.mounts import MOUNTS_TABLE
 from towline.pilot.image.cell_memory import CellMemory, overlaps
 from towline.pilot.image.open_files import NodeFiles
-from towline.pilot.image.pagemap import (
-    MemoryMap,
-    Run,
-    is_nearly_full,
-    open_pagemap,
-    own_and_guard_pages,
-    shared_pages_in_use,
-)
+from towline.pilot.image.pagemap import MemoryMap, Run, shared_pages_in_use
 from towline.pilot.image.records import Mapping, Place
 from towline.pilot.image.refusals import UnknownState, Unsupported
+from towline.pilot.image.regions import Regions, Rows
 from towline.pilot.process.layout import PAGE_BYTES
 from towline.pilot.process.procfs import Region
 from towline.pilot.process.remote_process import RemoteProcess
@@ -53,16 +46,9 @@ _NOT_INHERITED = b"dc"
 _FROM_KERNEL = (b"[vvar", b"[vdso", b"[vsyscall", b"[uprobes")
 
 
-class SavedRun(NamedTuple):
-    address: int
-    length: int
-    keeps_zeros: bool  # a page of zeros that hides a page of a file must be kept
-
-
-@lru_cache(maxsize=1 << 15)  # nearly all regions are as they were at the last cut
-def _mapping_for(region: Region) -> Mapping:
-    """The arguments that recreate the region, without its file and pages. The result is cached: do not change it."""
-    permissions, vm_flags = region.permissions, region.flags
+@lru_cache(maxsize=1 << 10)
+def _arguments_for(permissions: bytes, vm_flags: bytes) -> Mapping:
+    """Those that recreate such a region, without its place, file and pages. The result is cached: do not change it."""
     for flag in set(vm_flags.split()) - _KNOWN_FLAGS:
         what = _REFUSED_FLAGS.get(flag, f"the kernel's flag {flag.decode()!r}")
         raise UnknownState(f"has memory with {what}, which no checkpoint can hold. Run without it")
@@ -70,13 +56,15 @@ def _mapping_for(region: Region) -> Mapping:
     flags = mmap.MAP_PRIVATE | sum(flag for name, flag in _FLAGS.items() if name in vm_flags)
     advice = [advice for name, advice in _ADVICE.items() if name in vm_flags]
     lock = int(b"lf" in vm_flags) if b"lo" in vm_flags else None
-    return Mapping(region.start, region.size_bytes, protection, flags, advice, lock=lock, sealed=b"sl" in vm_flags)
+    return Mapping(0, 0, protection, flags, advice, lock=lock, sealed=b"sl" in vm_flags)
 
 
-@lru_cache(maxsize=1 << 15)
-def _mapping_of_file(region: Region, source: Place) -> Mapping:
-    """For a private mapping of a file. The result is cached: do not change it."""
-    return msgspec.structs.replace(_mapping_for(region), source=source, offset=region.offset)
+def _is_device(region: Region) -> bool:
+    return b"io" in region.flags or b"pf" in region.flags or region.path.startswith((b"anon_inode:", b"/[aio]"))
+
+
+def _has_file(region: Region) -> bool:
+    return bool(region.inode) and region.path != b"/dev/zero"
 
 
 class MappedFiles:
@@ -86,7 +74,19 @@ class MappedFiles:
         self.status: dict[bytes, os.stat_result] = {}
         self._node, self._roots = node, node.roots
         self._places: dict[tuple[bytes, int], Place | None] = {}
+        self._plain: dict[bytes, Mapping | None] = {}  # by kind
         self._run_dir = bytes(run_dir.top.resolve()) + b"/"
+
+    def plain_like(self, regions: Regions, index: int) -> Mapping | None:
+        """What all of the region's kind have in common, if they are plain: private, with no file or a named one."""
+        if (kind := regions.kinds[index]) not in self._plain:
+            region, like = regions[index], None
+            if region.permissions.endswith(b"p") and not (region.path.startswith(_FROM_KERNEL) or _is_device(region)):
+                like = _arguments_for(region.permissions, region.flags)
+                if _has_file(region):
+                    like = replace(like, source=source) if (source := self.place(region)) else None
+            self._plain[kind] = like
+        return self._plain[kind]
 
     def is_towlines(self, region: Region) -> bool:
         """Whether it shows one of the files that the proxy shares with the job's processes."""
@@ -126,68 +126,80 @@ class AddressSpace:
         files: MappedFiles,
         cell: CellMemory | None = None,
     ) -> None:
-        self.mappings: list[Mapping] = []
-        self.runs: list[SavedRun] = []  # by rising address
-        self.unreadable: list[Mapping] = []  # with pages to save, so they must be opened up for the copy
         self.shared: list[tuple[Region, Mapping]] = []  # views of files that have no name
         self.outside_files: dict[bytes, os.stat_result] = {}
-        self._remote, self._memory, self._files, self._cell = remote, memory, files, cell
-        left_out = _starts_to_leave_out(memory.regions, excluded, files)
-        with open_pagemap(remote.pid) as pagemap:
-            self._pagemap = pagemap.fileno()
-            for region in memory.regions:
-                if region.path.startswith(_FROM_KERNEL) and region.start != vdso:
-                    continue
-                is_excluded = region.start in left_out
-                # Most regions are the code and constants of libraries, and the ranks stand still meanwhile.
-                if region.is_unchanged_file and not is_excluded and (source := self._place(region)):
-                    self.mappings.append(_mapping_of_file(region, source))
-                    continue
-                mapping = msgspec.structs.replace(_mapping_for(region))
-                self.mappings.append(mapping)
-                if is_excluded:
-                    mapping.flags |= _MAP_NORESERVE
-                    mapping.lock, mapping.sealed = None, False  # Towline's library maps over the region again
-                elif runs := self._choose_pages(region, mapping):
-                    self._add_pages(mapping, runs)
+        self._remote, self._files, self._cell = remote, files, cell
+        regions, left_out = memory.regions, _indices_to_leave_out(memory.regions, excluded, files)
+        is_filled = np.zeros(len(regions.kinds), np.bool_)
+        is_filled[memory.own[:, 2]] = True
+        by_index = self._plain_mappings(regions, is_filled.tolist(), left_out)
+        is_listed = np.ones(len(by_index), np.bool_)  # whether the pages to save are those in `memory.own`
+        others: list[tuple[int, int, int]] = []
+        for index in [index for index, mapping in enumerate(by_index) if not mapping]:
+            region, is_listed[index] = regions[index], False
+            if region.path.startswith(_FROM_KERNEL) and region.start != vdso:
+                continue
+            like = _arguments_for(region.permissions, region.flags)
+            mapping = by_index[index] = replace(like, start=region.start, size_bytes=region.size_bytes)
+            if index in left_out:
+                mapping.flags |= _MAP_NORESERVE
+                mapping.lock, mapping.sealed = None, False  # Towline's library maps over the region again
+            elif chosen := self._choose_pages(region, mapping):
+                mapping.filled = True
+                others += ((*run, index) for run in chosen)
+            is_listed[index] = mapping.source is not None
+        for address, length, index in memory.guards[is_listed[memory.guards[:, 2]]].tolist():
+            if guarded := by_index[index]:
+                guarded.guards = [*guarded.guards, (address, length)]
+        self.mappings: list[Mapping] = list(filter(None, by_index))
+        # With pages to save, so they must be opened up for the copy.
+        self.unreadable = [each for each in self.mappings if each.filled and not each.protection & mmap.PROT_READ]
+        runs = np.concatenate((memory.own[is_listed[memory.own[:, 2]]], np.array(others, np.int64).reshape(-1, 3)))
+        runs[:, 2] = np.array([bool(each and each.source) for each in by_index])[runs[:, 2]]
+        # By rising address: that, the length, and whether zeros must be kept, since they hide the pages of a file.
+        self.runs: Rows = runs[np.argsort(runs[:, 0], kind="stable")]
+        self.size_bytes = int(runs[:, 1].sum())
 
-    @property
-    def size_bytes(self) -> int:
-        return sum(run.length for run in self.runs)
-
-    def _place(self, region: Region) -> Place | None:
-        if (source := self._files.place(region)) and not source.root:
-            self.outside_files[region.path] = self._files.status[region.path]
-        return source
+    def _plain_mappings(self, regions: Regions, is_filled: list[bool], left_out: set[int]) -> list[Mapping | None]:
+        """None for each of the other regions. There may be thousands, and the ranks stand still meanwhile."""
+        kinds: list[bytes | None] = list(regions.kinds)
+        for index in left_out:
+            kinds[index] = None
+        indices = dict(zip(kinds, range(len(kinds)), strict=True))
+        likes = {kind: self._files.plain_like(regions, index) if kind else None for kind, index in indices.items()}
+        for like in likes.values():
+            if like and like.source and not like.source.root:
+                self.outside_files[like.source.path] = self._files.status[like.source.path]
+        starts, offsets = regions.rows["start"], regions.rows["offset"].tolist()
+        columns = map(likes.get, kinds), starts.tolist(), (regions.rows["end"] - starts).tolist(), offsets, is_filled
+        return [
+            like and replace(like, start=start, size_bytes=size, offset=offset if like.source else 0, filled=filled)
+            for like, start, size, offset, filled in zip(*columns, strict=True)
+        ]
 
     def _choose_pages(self, region: Region, mapping: Mapping) -> list[Run]:
+        """For a region that is not plain."""
         everything = [(region.start, mapping.size_bytes)]
         if region.path == b"[vdso]":
             return everything
-        if b"io" in region.flags or b"pf" in region.flags or region.path.startswith((b"anon_inode:", b"/[aio]")):
+        if _is_device(region):
             raise UnknownState(f"has mapped the device {os.fsdecode(region.path)}. Run without it")
-        is_shared = region.permissions.endswith(b"s")
-        mapping.opened_for_writing = is_shared and b"mw" in region.flags
-        if is_shared or (region.inode and region.path != b"/dev/zero"):
-            mapping.source, mapping.offset = self._place(region), region.offset
-            if is_shared and (not mapping.source or mapping.source.root):
-                mapping.flags ^= mmap.MAP_PRIVATE | mmap.MAP_SHARED
-            if not mapping.source:
-                if is_shared:
-                    self.shared.append((region, mapping))
-                    return self._shared_pages(region)
-                return everything if mapping.protection or region.own_bytes else []
-            if mapping.opened_for_writing and not mapping.source.root:
+        mapping.offset = region.offset
+        if region.permissions.endswith(b"p"):  # of a file that has no name
+            return everything if mapping.protection or region.own_bytes else []
+        mapping.source, mapping.opened_for_writing = self._files.place(region), b"mw" in region.flags
+        if not mapping.source or mapping.source.root:
+            mapping.flags ^= mmap.MAP_PRIVATE | mmap.MAP_SHARED
+        if not mapping.source:
+            self.shared.append((region, mapping))
+            return self._shared_pages(region)
+        if not mapping.source.root:
+            if mapping.opened_for_writing:
                 raise Unsupported(
                     f"shares memory through {os.fsdecode(region.path)}. Use private memory or MPI's windows"
                 )
-        if not region.own_bytes and b"gu" not in region.flags:
-            return []
-        if region.own_bytes == mapping.size_bytes or (not mapping.source and is_nearly_full(self._pagemap, region)):
-            return everything
-        known = self._memory.own_and_guard_pages.get(region.start)
-        own, mapping.guards = known or own_and_guard_pages(self._remote, self._pagemap, region)
-        return own
+            self.outside_files[region.path] = self._files.status[region.path]
+        return []
 
     def _shared_pages(self, region: Region) -> list[Run]:
         if not self._cell:
@@ -196,14 +208,8 @@ class AddressSpace:
             return []  # the first is stored as a file
         return list(overlaps(shared_pages_in_use(self._remote, region), own))
 
-    def _add_pages(self, mapping: Mapping, runs: list[Run]) -> None:
-        mapping.filled = True
-        if not mapping.protection & mmap.PROT_READ:
-            self.unreadable.append(mapping)
-        self.runs += (SavedRun(*run, mapping.source is not None) for run in runs)
 
-
-def _starts_to_leave_out(regions: Sequence[Region], excluded: Sequence[Run], files: MappedFiles) -> set[int]:
+def _indices_to_leave_out(regions: Regions, excluded: Sequence[Run], files: MappedFiles) -> set[int]:
     """Of the regions that the process lists as Towline's, and that are seen to be so.
 
     A child inherits the list but not the network's file, so its own memory can come to lie in a listed range. Private
@@ -211,10 +217,11 @@ def _starts_to_leave_out(regions: Sequence[Region], excluded: Sequence[Run], fil
     either of them. What a restore has put in the place of a file has no pages, so it costs nothing to save.
     """
     starts, ends = _joined(excluded)
-    listed = [region for region in regions if region.end <= ends[bisect.bisect(starts, region.start) - 1]]
-    shared = list(filter(files.is_towlines, listed))
-    has_provider = any(_NOT_INHERITED in region.flags for region in shared)
-    return {region.start for region in (listed if has_provider else shared)}
+    nearest = np.searchsorted(starts, regions.rows["start"], "right") - 1
+    is_listed = (regions.rows["start"] >= 0) & (regions.rows["end"] <= np.take(ends, nearest))  # [vsyscall] is negative
+    listed = {index: regions[index] for index in np.flatnonzero(is_listed).tolist()}
+    shared = {index: region for index, region in listed.items() if files.is_towlines(region)}
+    return set(listed if any(_NOT_INHERITED in region.flags for region in shared.values()) else shared)
 
 
 def _joined(runs: Sequence[Run]) -> tuple[list[int], list[int]]:

@@ -12,17 +12,22 @@ import os
 import weakref
 from collections.abc import Iterable, Mapping
 from concurrent.futures import Executor
+from typing import NamedTuple
 
 from towline.host.clock import now_s
 from towline.host.descriptors import memfd_create
 from towline.host.resources import spare_bytes
 from towline.pilot.memory import family, own_bytes
 from towline.pilot.process import procfs
+from towline.pilot.process.layout import PAGE_BYTES
 from towline.pilot.process.remote_process import Call
 from towline.store import pool
 
 _MEMORY_POLL_S = 0.25
 _AT_HAND_GROWTH = 1.05
+# Of the ranks' memory. The first stays free, for a program that grows while its image is being stored. Kept buffers go
+# once less than the second is free.
+_LEFT_FREE_SHARE, _LEAST_FREE_SHARE = 0.5, 0.45
 _POOL_NEEDS_SPARE_BYTES = 1 << 30
 _NEGLIGIBLE_BYTES = _ALLOCATION_BYTES = 16 << 20
 _HUGE_PAGE_BYTES = 2 << 20
@@ -71,42 +76,52 @@ class Buffer:
                 room.madvise(_MADV_COLLAPSE, skip, length)
 
 
+class Room(NamedTuple):
+    """A buffer, and how much of a process's memory it may take."""
+
+    buffer: Buffer
+    size_bytes: int
+
+
 class Buffers:
     """The buffers that no cut is using, by pid."""
 
     def __init__(self, threads: Executor) -> None:
         self._threads = threads
         self._kept: dict[int, Buffer] = {}
+        self._ranks_bytes = 0
         self._watching = asyncio.create_task(self._watch_memory())
 
     async def prepare(self, first_pids: Iterable[int], within_s: float) -> None:
         """Allocates buffers for these processes and their descendants, which still run, ahead of a cut."""
         sizes = {pid: own_bytes(pid) for first in first_pids for pid in family(first)}
         if sum(sizes.values()) >= _NEGLIGIBLE_BYTES:
-            self.keep(buffers := self.take(sizes))
+            self.keep(rooms := self.take(sizes))
             loop, until_s = asyncio.get_running_loop(), now_s() + within_s
             await asyncio.gather(
-                *(loop.run_in_executor(self._threads, buffers[pid].allocate, sizes[pid], until_s) for pid in buffers)
+                *(loop.run_in_executor(self._threads, Buffer.allocate, *room, until_s) for room in rooms.values())
             )
 
-    def take(self, sizes: Mapping[int, int]) -> dict[int, Buffer]:
-        """A buffer for each pid, or none at all if the node cannot spare the memory."""
+    def take(self, sizes: Mapping[int, int]) -> dict[int, Room]:
+        """As much as the node can spare. All wait for the slowest, so each gets the same share of what it lacks."""
         buffers = {pid: self._kept.pop(pid) if pid in self._kept else Buffer() for pid in sizes}
-        more_bytes = sum(max(0, sizes[pid] - buffer.used_bytes) for pid, buffer in buffers.items())
-        # Half as much again must stay free, for a program that grows while its image is being stored.
-        # `_watch_memory` applies the same rule to kept buffers, so the pause is spared the look unless they must grow.
-        if more_bytes and spare_bytes() - more_bytes < sum(sizes.values()) // 2:
-            self._kept, buffers = self._kept | buffers, {}
         self._drop()
-        return buffers
+        self._ranks_bytes = sum(sizes.values())
+        lacking = {pid: max(0, sizes[pid] - buffer.used_bytes) for pid, buffer in buffers.items()}
+        short_share = 0.0
+        # `_watch_memory` looks after kept buffers, so the pause is spared the look unless they must grow.
+        if more_bytes := sum(lacking.values()):
+            short_share = min(max(1 - (spare_bytes() - _LEFT_FREE_SHARE * self._ranks_bytes) / more_bytes, 0), 1)
+        fitting = {pid: int(sizes[pid] - short_share * lacking[pid]) // PAGE_BYTES * PAGE_BYTES for pid in sizes}
+        return {pid: Room(buffers[pid], size_bytes) for pid, size_bytes in fitting.items() if size_bytes}
 
-    def at_hand(self, pid: int, size_bytes: int) -> Buffer | None:
+    def at_hand(self, pid: int, size_bytes: int) -> Room | None:
         """The process's kept buffer, if it is nearly large enough. The caller must still `take` it afterwards."""
         buffer = self._kept.get(pid)
-        return buffer if buffer and size_bytes <= buffer.used_bytes * _AT_HAND_GROWTH else None
+        return Room(buffer, size_bytes) if buffer and size_bytes <= buffer.used_bytes * _AT_HAND_GROWTH else None
 
-    def keep(self, buffers: Mapping[int, Buffer]) -> None:
-        self._kept.update(buffers)
+    def keep(self, rooms: Mapping[int, Room]) -> None:
+        self._kept.update((pid, room.buffer) for pid, room in rooms.items())
 
     def _drop(self) -> None:
         kept, self._kept = self._kept, {}
@@ -117,7 +132,7 @@ class Buffers:
         while True:
             await asyncio.sleep(_MEMORY_POLL_S)
             kept_bytes = sum(buffer.used_bytes for buffer in self._kept.values())
-            if self._kept and spare_bytes() < kept_bytes // 2:
+            if self._kept and spare_bytes() < _LEAST_FREE_SHARE * max(kept_bytes, self._ranks_bytes):
                 self._drop()
             if pool.idle_bytes() > _NEGLIGIBLE_BYTES and spare_bytes() < _POOL_NEEDS_SPARE_BYTES:
                 self._threads.submit(pool.release_idle)

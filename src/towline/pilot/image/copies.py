@@ -10,7 +10,7 @@ import itertools
 import os
 import tempfile
 import zlib
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import BinaryIO
 
@@ -114,12 +114,12 @@ class Copies:
             is_compressed=compresses,
         )
 
-    async def find(self, copy: FileCopy) -> bytes:
-        """A path on this node that has the copy's contents."""
-        key = (copy.path, copy.fingerprint)
-        if key not in self._found:
-            self._found[key] = asyncio.create_task(self._find(copy))
-        return await self._found[key]
+    async def find_all(self, copies: Sequence[FileCopy]) -> list[bytes]:
+        """For each, a path on this node that has its contents."""
+        for copy in copies:
+            if (key := (copy.path, copy.fingerprint)) not in self._found:
+                self._found[key] = asyncio.create_task(self._find(copy))
+        return [await self._found[copy.path, copy.fingerprint] for copy in copies]
 
     async def _find(self, copy: FileCopy) -> bytes:
         cached = self._directory / copy.fingerprint

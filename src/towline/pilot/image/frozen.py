@@ -14,7 +14,7 @@ import msgspec
 
 from towline.host.tasks import together
 from towline.pilot.image import codec, pages
-from towline.pilot.image.buffers import Buffer
+from towline.pilot.image.buffers import Buffer, Room
 from towline.pilot.image.capture import CapturedProcess, CapturedRank
 from towline.pilot.image.copies import Copies, put_file
 from towline.pilot.image.page_table import Chunk, PageTable
@@ -70,7 +70,10 @@ def _bind_thread(core: int) -> None:
 
 
 class FrozenImages:
-    """Implements `Frozen`. A process that has no entry in `buffers` is read bit by bit, and must stay parked."""
+    """Implements `Frozen`. What is not in `buffers` is read from the processes bit by bit, and is stored first.
+
+    `on_read` is called once they need not stay parked any more.
+    """
 
     def __init__(
         self,
@@ -80,20 +83,31 @@ class FrozenImages:
         stored: StoredPages,
         threads: Executor,
         ranks_cores: int,
+        on_read: Callable[["FrozenImages"], None],
         on_done: Callable[["FrozenImages"], None],
     ) -> None:
-        self.buffers: dict[int, Buffer] = {}
+        self.buffers: dict[int, Room] = {}  # by pid, each with the first of the process's pages
         self.leads_other_nodes = False
         self._ranks, self._node = ranks, node
         self._copies = copies
         self._stored = stored
         self._threads = threads
         self._ranks_cores = ranks_cores
-        self._on_done = on_done
+        self._on_read, self._on_done = on_read, on_done
+        self._unread: set[int] = set()  # the pids of the processes that are still needed
+        self._all_read = asyncio.Event()
         self._idle: asyncio.LifoQueue[_Encoder] = asyncio.LifoQueue()
 
     async def _run(self, function: Callable[[*_Arguments], _Result], *arguments: *_Arguments) -> _Result:
         return await asyncio.get_running_loop().run_in_executor(self._threads, function, *arguments)
+
+    def _buffered_bytes(self, process: CapturedProcess) -> int:
+        return room.size_bytes if (room := self.buffers.get(process.remote.pid)) else 0
+
+    @property
+    def needs_processes(self) -> bool:
+        processes = (process for rank in self._ranks for process in rank.processes)
+        return not self._all_read.is_set() and any(self._buffered_bytes(p) < p.space.size_bytes for p in processes)
 
     def _add_encoders(self) -> None:
         """Ranks wait for each other, so all lose as much time as the core that encodes the most.
@@ -101,8 +115,8 @@ class FrozenImages:
         So there is a thread for each core, and where running ranks have most of the cores, each keeps to its own.
         """
         cores = sorted(os.sched_getaffinity(0))
-        is_crowded = self.buffers and 2 * self._ranks_cores > len(cores)
-        for core in cores[: _MOST_AT_ONCE if self.buffers else _MOST_WINDOWS]:
+        is_crowded = not self.needs_processes and 2 * self._ranks_cores > len(cores)
+        for core in cores[: _MOST_WINDOWS if self.needs_processes else _MOST_AT_ONCE]:
             bind = functools.partial(_bind_thread, core) if is_crowded else None
             self._idle.put_nowait(_Encoder(ThreadPoolExecutor(1, "encode", bind)))
 
@@ -115,7 +129,7 @@ class FrozenImages:
 
         async def store_copies() -> None:
             # Many nodes have the same libraries. One that looks for them last mostly finds another's.
-            memory_bytes = sum(run.length for _, process in processes for run in process.space.runs)
+            memory_bytes = sum(process.space.size_bytes for _, process in processes)
             has_time = memory_bytes > sum(found.st_size for found in outside.values())
             if has_time and not (self.leads_other_nodes or self._copies.has_stored(outside)):
                 await asyncio.gather(*memories)
@@ -128,6 +142,7 @@ class FrozenImages:
 
         try:
             processes = [(each.rank, process) for each in self._ranks for process in each.processes]
+            self._unread = {process.remote.pid for _, process in processes}
             memories = [asyncio.ensure_future(store_memory(*each)) for each in processes]
             await together([store_copies(), *memories])
             for captured in (captured for captured in self._ranks if len(captured.processes) > 1):
@@ -143,33 +158,51 @@ class FrozenImages:
         return manifest
 
     async def _store_memory(self, writer: Writer, rank: int, process: CapturedProcess, earlier: PageTable) -> PageTable:
-        async def store(some: codec.Table) -> None:
-            segments = (some[first : first + _SEGMENT_PAGES] for first in range(0, len(some), _SEGMENT_PAGES))
-            await together(self._store_segment(writer, rank, process, table, segment) for segment in segments)
-
         async def run(function: Callable[[*_Arguments], _Result], *arguments: *_Arguments) -> _Result:
             return function(*arguments) if is_small else await self._run(function, *arguments)
 
-        earlier_chunks = len(earlier.chunks)
-        is_small = len(earlier.pages) + sum(each[1] for each in process.space.runs) // PAGE_BYTES < _SMALL_TABLE_PAGES
+        async def store(some: codec.Table, buffer: Buffer | None) -> None:
+            segments = (some[first : first + _SEGMENT_PAGES] for first in range(0, len(some), _SEGMENT_PAGES))
+            await together(self._store_segment(writer, rank, process, table, each, buffer) for each in segments)
+
+        async def store_part(first: int, end: int, buffer: Buffer | None) -> None:
+            await store(table.pages[first:end], buffer)
+            # Leftover pages get chunks of their own, so those that seldom change end up apart from the others.
+            if earlier_chunks and first < end:
+                again = await run(table.to_store_again, earlier_chunks)
+                if len(again := again[(first <= again) & (again < end)]):
+                    leftovers = table.pages.take(again)
+                    leftovers["chunk"] = codec.NOT_STORED
+                    await store(leftovers, buffer)
+                    table.pages.put(again, leftovers)
+
+        earlier_chunks, buffered_pages = len(earlier.chunks), self._buffered_bytes(process) // PAGE_BYTES
+        is_small = len(earlier.pages) + process.space.size_bytes // PAGE_BYTES < _SMALL_TABLE_PAGES
         table = await run(earlier.carried_to, process.space.runs)
         del earlier
-        await store(table.pages)
-        # Leftover pages get chunks of their own, so pages that seldom change end up apart from those that always do.
-        if earlier_chunks and len(again := await run(table.to_store_again, earlier_chunks)):
-            leftovers = table.pages.take(again)
-            leftovers["chunk"] = codec.NOT_STORED
-            await store(leftovers)
-            table.pages.put(again, leftovers)
+        await store_part(buffered_pages, len(table.pages), None)
+        self._unread.remove(process.remote.pid)
+        if not self._unread:
+            self._all_read.set()
+            self._on_read(self)
+        if room := self.buffers.get(process.remote.pid):
+            await self._all_read.wait()
+            await store_part(0, buffered_pages, room.buffer)
         process.state.memory = await run(table.finish, self._stored.key)
         return table
 
     async def _store_segment(
-        self, writer: Writer, rank: int, process: CapturedProcess, table: PageTable, some: codec.Table
+        self,
+        writer: Writer,
+        rank: int,
+        process: CapturedProcess,
+        table: PageTable,
+        some: codec.Table,
+        buffer: Buffer | None,
     ) -> None:
         encoder = await self._idle.get()
-        if whole := self.buffers.get(process.remote.pid):
-            parts = pages.from_buffer(whole, some)
+        if buffer:
+            parts = pages.from_buffer(buffer, some)
         else:
             encoder.window = encoder.window or Buffer()
             parts = pages.through_window(process.remote, process.space, encoder.window, some)

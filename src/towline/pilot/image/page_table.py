@@ -4,15 +4,14 @@ No cut has a parent. A table lists the pages that the process has now, each with
 A page that it does not list is zero or its file's, whatever it held before.
 """
 
-from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 import numpy as np
 import numpy.typing as npt
 
 from towline.pilot.image import codec
-from towline.pilot.image.address_space import SavedRun
 from towline.pilot.image.records import ChunkUse, Memory
+from towline.pilot.image.regions import Rows
 from towline.pilot.process.layout import PAGE_BYTES
 from towline.protocol.base import Digest
 
@@ -46,17 +45,17 @@ class Chunk:
 class PageTable:
     pages: codec.Table = field(default_factory=lambda: np.zeros(0, codec.PAGE))  # by rising address
     chunks: list[Chunk] = field(default_factory=list)
-    runs: Sequence[SavedRun] = ()  # the stretches of memory that `pages` cover
+    runs: Rows = field(default_factory=lambda: np.zeros((0, 3), np.int64))  # that `pages` cover, as in `AddressSpace`
 
-    def carried_to(self, runs: Sequence[SavedRun]) -> "PageTable":
+    def carried_to(self, runs: Rows) -> "PageTable":
         """A table of the pages that the process has now. Each has its old place, until the codec finds it changed.
 
         It may take over this table's memory.
         """
-        if runs == self.runs:  # the usual case once a program has allocated its arrays
+        if np.array_equal(runs, self.runs):  # the usual case once a program has allocated its arrays
             self.pages["source"] = np.arange(len(self.pages), dtype=np.uint32)
             return PageTable(self.pages, list(self.chunks), runs)
-        starts, lengths, keeps_zeros = np.array(runs, np.int64).reshape(-1, 3).T
+        starts, lengths, keeps_zeros = runs.T
         addresses = counting_up(starts, lengths // PAGE_BYTES, PAGE_BYTES).view(np.uint64)
         assert (addresses[1:] > addresses[:-1]).all(), "a checkpoint with a page twice could not be restored"
         earlier = np.ascontiguousarray(self.pages["address"])

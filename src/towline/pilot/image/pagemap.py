@@ -6,12 +6,12 @@ import mmap
 import os
 import re
 import struct
-from functools import cache, lru_cache
-from typing import BinaryIO
+from functools import cache
 
 import numpy as np
 
 from towline.host.descriptors import memfd_create
+from towline.pilot.image.regions import Regions, Rows, list_pages
 from towline.pilot.process import procfs
 from towline.pilot.process.layout import PAGE_BYTES
 from towline.pilot.process.procfs import Region
@@ -21,12 +21,9 @@ Run = tuple[int, int]  # address and length
 Stretch = tuple[int, int]  # start and end
 
 _STEP_BYTES = 256 << 20
-_SMALL_BYTES, _LARGE_BYTES = 4 << 20, 16 << 20
+_LARGE_BYTES = 16 << 20
 _LEAST_SPARSE_BYTES = 1 << 20
 _NEGLIGIBLE_PART = 100
-# By the top byte of a page's entry. An own page is in memory or swapped out, and is neither a file's nor a guard.
-_IS_OWN_PAGE = bytes(top >= 0x40 and not top & 0x24 for top in range(256))
-_IS_GUARD_PAGE = bytes(bool(top & 0x04) for top in range(256))
 _IS_RESIDENT = bytes(answer & 1 for answer in range(256))
 _MARKED = re.compile(b"\x01\x01*")  # starting with a literal makes the search many times faster
 
@@ -37,44 +34,42 @@ _WORTH_SPLITTING_BYTES, _MOST_SLICES = 8 << 30, 1024
 _NEGLIGIBLE_GAP_BYTES = 4 << 20  # reading its entries takes no longer than one more call
 
 
-def is_nearly_full(pagemap: int, region: Region) -> bool:
+class MemoryMap:
+    """A parked process's regions, and their own pages, which the kernel lists at 8 ms a GB.
+
+    `own` and `guards` have a row for each run of pages, in no order: its address, its length and its region's index.
+    """
+
+    def __init__(self, remote: RemoteProcess) -> None:
+        self.regions = Regions(remote.pid)
+        starts, ends, own_bytes = (self.regions.rows[name] for name in ("start", "end", "own_bytes"))
+        sizes, spans = ends - starts, np.column_stack((starts, ends))
+        has_own = (own_bytes > 0) & (self.regions.rows["is_shared"] == 0)
+        is_used, is_whole = has_own | (self.regions.rows["has_guards"] > 0), has_own & (own_bytes == sizes)
+        is_large = sizes >= _LARGE_BYTES
+        stretches = [spans[is_used & ~is_whole & ~is_large]]
+        for index in np.flatnonzero(is_used & ~is_whole & is_large).tolist():
+            if _is_nearly_full(remote.pid, region := self.regions[index]):
+                is_whole[index] = True
+            else:
+                stretches.append(np.array(_stretches_in_use(remote, region), np.int64).reshape(-1, 2))
+        listed = list_pages(remote.pid, np.concatenate(stretches))
+        is_guard, runs = listed[:, 2] > 0, listed.copy()
+        runs[:, 2] = starts.view(np.uint64).searchsorted(runs[:, 0].view(np.uint64), "right") - 1
+        whole = np.column_stack((starts[is_whole], sizes[is_whole], np.flatnonzero(is_whole)))
+        self.own: Rows = np.concatenate((runs[~is_guard], whole))
+        self.guards: Rows = runs[is_guard]
+
+
+def _is_nearly_full(pid: int, region: Region) -> bool:
     """Whether so few of the region's pages are untouched that copying them, as zeros, is quicker than finding them.
 
     Before Linux 6.18 no flag shows guard pages, so the place where a stack has one is looked at.
     """
-    if b"gu" in region.flags or region.size_bytes - region.own_bytes > region.size_bytes // _NEGLIGIBLE_PART:
+    untouched_bytes = region.size_bytes - region.own_bytes
+    if region.inode or b"gu" in region.flags or untouched_bytes > region.size_bytes // _NEGLIGIBLE_PART:
         return False
-    return not _IS_GUARD_PAGE[_read_tops(pagemap, region.start, PAGE_BYTES)[0]]
-
-
-def open_pagemap(pid: int) -> BinaryIO:
-    return open(f"/proc/{pid}/pagemap", "rb", buffering=0)
-
-
-class MemoryMap:
-    """A parked process's regions, and the pages of its large regions, which the kernel lists at 8 ms a GB."""
-
-    def __init__(self, remote: RemoteProcess) -> None:
-        self.regions = procfs.regions(procfs.read_smaps(remote.pid))
-        self.own_and_guard_pages: dict[int, tuple[list[Run], list[Run]]] = {}  # by the region's start
-        for region in self.regions:
-            if _LARGE_BYTES <= region.own_bytes < region.size_bytes:
-                with open_pagemap(remote.pid) as pagemap:
-                    if not is_nearly_full(pagemap.fileno(), region):
-                        self.own_and_guard_pages[region.start] = own_and_guard_pages(remote, pagemap.fileno(), region)
-
-
-def own_and_guard_pages(remote: RemoteProcess, pagemap: int, region: Region) -> tuple[list[Run], list[Run]]:
-    if region.size_bytes <= _SMALL_BYTES:
-        return _runs_in_small(region.start, _read_tops(pagemap, region.start, region.size_bytes))
-    own: list[Run] = []
-    guards: list[Run] = []
-    for start, end in _stretches_in_use(remote, pagemap, region):
-        for at in range(start, end, _STEP_BYTES):
-            more_own, more_guards = _runs_in(at, _read_tops(pagemap, at, min(end - at, _STEP_BYTES)))
-            own += more_own
-            guards += more_guards
-    return own, guards
+    return not list_pages(pid, np.array([(region.start, region.start + PAGE_BYTES)]))[:, 2].any()
 
 
 def shared_pages_in_use(remote: RemoteProcess, region: Region) -> list[Run]:
@@ -91,8 +86,8 @@ def shared_pages_in_use(remote: RemoteProcess, region: Region) -> list[Run]:
                     remote.call(Call.MINCORE, at, length, answer)
                     runs += _marked_runs(at, remote.read(answer, length // PAGE_BYTES).translate(_IS_RESIDENT))
             if sum(length for _, length in runs) < region.size_bytes and not region.own_bytes:
-                again = procfs.regions(procfs.read_smaps(remote.pid))
-                if not any(each.own_bytes for each in again if each.start == region.start):
+                again = Regions(remote.pid).rows
+                if not again["own_bytes"][again["start"] == region.start].any():
                     return runs
     return [(region.start, region.size_bytes)]
 
@@ -107,32 +102,18 @@ def _devices_of_shared_memory() -> set[int]:
     return devices
 
 
-def _read_tops(pagemap: int, address: int, length: int) -> bytes:
-    """The top byte of each page's entry."""
-    return os.pread(pagemap, length // PAGE_BYTES * 8, address // PAGE_BYTES * 8)[7::8]
-
-
-def _runs_in(address: int, tops: bytes) -> tuple[list[Run], list[Run]]:
-    """The runs of own pages, and of guard pages."""
-    own, guards = (_marked_runs(address, tops.translate(marks)) for marks in (_IS_OWN_PAGE, _IS_GUARD_PAGE))
-    return own, guards
-
-
-_runs_in_small = lru_cache(maxsize=1 << 12)(_runs_in)  # nearly all small regions are as they were at the last cut
-
-
 def _marked_runs(address: int, marks: bytes) -> list[Run]:
     """`marks` has a byte for each page from `address` on: 1 or 0."""
     spans = (stretch.span() for stretch in _MARKED.finditer(marks))
     return [(address + first * PAGE_BYTES, (end - first) * PAGE_BYTES) for first, end in spans]
 
 
-def _stretches_in_use(remote: RemoteProcess, pagemap: int, region: Region) -> list[Stretch]:
+def _stretches_in_use(remote: RemoteProcess, region: Region) -> list[Stretch]:
     """Reading an entry for every page takes 6 s for 1 TiB."""
     unused_bytes = region.size_bytes - region.own_bytes
     if unused_bytes >= _STEP_BYTES:
-        with contextlib.suppress(OSError):  # a kernel before 6.7
-            return _scan(pagemap, region)
+        with contextlib.suppress(OSError), open(f"/proc/{remote.pid}/pagemap", "rb", buffering=0) as pagemap:
+            return _scan(pagemap.fileno(), region)  # a kernel before 6.7 cannot
     if unused_bytes >= _WORTH_SPLITTING_BYTES:
         with contextlib.suppress(OSError):  # the process has too many mappings already
             return _split(remote, region)
@@ -155,10 +136,11 @@ def _split(remote: RemoteProcess, region: Region) -> list[Stretch]:
             for start in range(-(-region.start // slice_bytes) * slice_bytes, region.end, 2 * slice_bytes):
                 remote.post(Call.MADVISE, start, min(slice_bytes, region.end - start), other)
             remote.check()
-            slices = procfs.regions(procfs.read_smaps(remote.pid))
+            slices = Regions(remote.pid).rows
         finally:
             remote.call(Call.MADVISE, region.start, region.size_bytes, as_it_is)
-    stretches = ((max(each.start, region.start), min(each.end, region.end)) for each in slices if each.own_bytes)
+    used = slices[slices["own_bytes"] > 0][["start", "end"]].tolist()
+    stretches = ((max(start, region.start), min(end, region.end)) for start, end in used)
     return [(start, end) for start, end in stretches if start < end]
 
 

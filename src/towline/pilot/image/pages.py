@@ -4,7 +4,7 @@ import mmap
 import os
 import resource
 import threading
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 
 import numpy as np
 
@@ -13,6 +13,7 @@ from towline.pilot.image import codec
 from towline.pilot.image.address_space import AddressSpace
 from towline.pilot.image.buffers import Buffer
 from towline.pilot.image.page_table import Chunk, PageTable, run_starts
+from towline.pilot.image.regions import Rows
 from towline.pilot.process.layout import PAGE_BYTES
 from towline.pilot.process.remote_process import Call, RemoteProcess
 from towline.store.api import Data
@@ -22,30 +23,36 @@ _SENT_AT_ONCE_BYTES = 4 << 20
 _numbering = threading.Lock()
 
 
-def copy_out(remote: RemoteProcess, space: AddressSpace, runs: Sequence[tuple[int, ...]], buffer: Buffer) -> None:
+def copy_out(remote: RemoteProcess, space: AddressSpace, runs: Rows, buffer: Buffer) -> None:
     """The process does the copying, on its own core and with no right to trace. The runs land end to end."""
-    size_bytes = sum(run[1] for run in runs)
+    addresses, lengths = runs[:, 0], runs[:, 1]
+    offsets, size_bytes = np.cumsum(lengths) - lengths, int(lengths.sum())
     os.ftruncate(buffer.fd, max(os.fstat(buffer.fd).st_size, size_bytes))
     # The buffer is a file, and writing past `ulimit -f` would kill the process.
     is_limited = 0 <= resource.prlimit(remote.pid, resource.RLIMIT_FSIZE)[0] < size_bytes
     with remote.session():
-        fd, offset = remote.give(buffer.fd), 0
+        fd = remote.give(buffer.fd)
         for mapping in space.unreadable:
             remote.post(Call.MPROTECT, mapping.start, mapping.size_bytes, mapping.protection | mmap.PROT_READ)
-        for address, length, *_ in runs:
-            if is_limited:
+        if is_limited:
+            for address, length, offset in np.column_stack((addresses, lengths, offsets)).tolist():
                 for at in range(0, length, _SENT_AT_ONCE_BYTES):
                     os.pwrite(buffer.fd, remote.read(address + at, min(_SENT_AT_ONCE_BYTES, length - at)), offset + at)
-            else:
-                remote.post(Call.COPY, fd, address, length, offset)
-            offset += length
+        else:
+            remote.post_each(Call.COPY, len(runs), fd, addresses, lengths, offsets)
         for mapping in space.unreadable:
             remote.post(Call.MPROTECT, mapping.start, mapping.size_bytes, mapping.protection)
         remote.call(Call.CLOSE, fd)
 
 
+def first_of(runs: Rows, size_bytes: int) -> Rows:
+    """The runs of so many bytes from the start."""
+    before = np.cumsum(runs[:, 1]) - runs[:, 1]
+    return np.column_stack((runs[:, 0], np.minimum(runs[:, 1], size_bytes - before)))[before < size_bytes]
+
+
 def from_buffer(buffer: Buffer, pages: codec.Table) -> Iterator[tuple[Buffer, codec.Table]]:
-    """For a process that has copied all of its pages."""
+    """For a process that has copied these pages."""
     yield buffer, pages
 
 
@@ -58,7 +65,7 @@ def through_window(
         starts = run_starts(np.diff(part["address"]) == PAGE_BYTES)
         lengths = np.diff(starts, append=len(part)) * PAGE_BYTES
         try:
-            copy_out(remote, space, list(zip(part["address"][starts].tolist(), lengths.tolist(), strict=True)), window)
+            copy_out(remote, space, np.column_stack((part["address"][starts].astype(np.int64), lengths)), window)
         except OSError as error:
             raise CannotCut(f"a process could not be read: {error}") from error
         part["source"] = np.arange(len(part))

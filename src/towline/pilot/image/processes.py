@@ -22,7 +22,7 @@ from towline.pilot.contracts import CannotCut, Frozen, NodeContext, RankSetup, S
 from towline.pilot.fabric.other_mpis import NEEDED_VARIABLES
 from towline.pilot.image import baseline, clocks, limits, pages
 from towline.pilot.image.address_space import MappedFiles
-from towline.pilot.image.buffers import Buffer, Buffers
+from towline.pilot.image.buffers import Buffers, Room
 from towline.pilot.image.capture import (
     CapturedProcess,
     CapturedRank,
@@ -146,8 +146,8 @@ def _paths_in_use(images: Iterable[RankImage], root: str) -> Iterator[bytes]:
 class Processes:
     """Implements `Ranks`. Others save what lies below `roots`; an image names such files relative to their root.
 
-    `freeze` copies memory into buffers if the node can spare them. Otherwise, and with `stay_parked`, the processes
-    are read as they are stored, and `release` takes effect only after that.
+    `freeze` copies memory into buffers as far as the node can spare them. The rest, or all with `stay_parked`, is read
+    from the processes as it is stored, and `release` takes effect only after that.
     """
 
     def __init__(
@@ -190,7 +190,7 @@ class Processes:
         self.in_use: set[bytes] = set()
         self._parked = Parked()
         self._frozen: FrozenImages | None = None
-        self._release_when_stored = self._are_dead = self._is_loading = False
+        self._release_when_read = self._are_dead = self._is_loading = False
         self._buffers = Buffers(self._threads)
 
     async def _run(self, function: Callable[[*_Arguments], _Result], *arguments: *_Arguments) -> _Result:
@@ -260,7 +260,7 @@ class Processes:
             self._context.pages.expect_only(page_chunks(images.values()))
         glibcs = (copy for image in images.values() for copy in image.copies if _MAY_BE_GLIBC.search(copy.path))
         in_bundle = _paths_in_use(images.values(), "bundle")
-        await self._software.restore(in_bundle, await together(map(self._copies.find, glibcs)))
+        await self._software.restore(in_bundle, await self._copies.find_all(list(glibcs)))
         if self._lazy_files:
             ids = [each.pid for image in images.values() for each in image.processes]
             is_other_account = any(image.owner not in (None, owner.present()) for image in images.values())
@@ -297,6 +297,7 @@ class Processes:
 
         self._is_loading = True
         try:
+            await restoration.begin({rank: _fds(each) for rank, each in stdio.items()})
             await together(load_rank(rank, image) for rank, image in images.items())
             self._names.check_names_are_free()
             for members in self._whole_cells():
@@ -551,7 +552,9 @@ class Processes:
         slots = {step.slot_of(step.rank_of(rank)) for rank, step in steps.items() if not step.is_serial}
         cores = self._context.launch.spec.slots_of(sorted(slots))
         node = self._empty_node()
-        frozen = FrozenImages(ranks, node, self._copies, self._stored_pages, self._threads, cores, self._on_stored)
+        frozen = FrozenImages(
+            ranks, node, self._copies, self._stored_pages, self._threads, cores, self._on_read, self._on_stored
+        )
         frozen.leads_other_nodes = self._context.node == 0 and len(self._context.launch.nodes) > 1
         try:
             if stay_parked:
@@ -650,15 +653,16 @@ class Processes:
         note_what_is_shared(ranks, self._context.cells)
 
     async def _capture_to_buffers(
-        self, ranks: Sequence[CapturedRank], files: NodeFiles, buffers: dict[int, Buffer]
+        self, ranks: Sequence[CapturedRank], files: NodeFiles, buffers: dict[int, Room]
     ) -> None:
         """A rank whose buffers are at hand fills them while the next is being described."""
-        filled: dict[int, Buffer] = {}
+        filled: dict[int, Room] = {}
 
-        async def fill(process: CapturedProcess, buffer: Buffer | None) -> None:
-            if buffer and buffer is not filled.get(process.remote.pid):
-                await self._run(pages.copy_out, process.remote, process.space, process.space.runs, buffer)
-                filled[process.remote.pid] = buffer
+        async def fill(process: CapturedProcess, room: Room | None) -> None:
+            if room and room != filled.get(process.remote.pid):
+                runs = pages.first_of(process.space.runs, room.size_bytes)
+                await self._run(pages.copy_out, process.remote, process.space, runs, room.buffer)
+                filled[process.remote.pid] = room
 
         async def fill_early(rank: CapturedRank) -> None:
             await together(fill(p, self._buffers.at_hand(p.remote.pid, p.space.size_bytes)) for p in rank.processes)
@@ -668,11 +672,15 @@ class Processes:
         buffers |= self._buffers.take({p.remote.pid: p.space.size_bytes for p in processes})
         await together(fill(process, buffers.get(process.remote.pid)) for process in processes)
 
+    def _on_read(self, frozen: FrozenImages) -> None:
+        if frozen is self._frozen and self._release_when_read:
+            self.release()
+
     def _on_stored(self, frozen: FrozenImages) -> None:
         self._buffers.keep(frozen.buffers)
         if frozen is self._frozen:
             self._frozen = None
-            if self._release_when_stored:
+            if self._release_when_read:
                 self.release()
         frozen.buffers.clear()
 
@@ -681,8 +689,8 @@ class Processes:
             self._names.begin()
         except (CannotRestore, OSError) as error:
             return self._context.break_off(str(error))
-        self._release_when_stored = self._frozen is not None and not self._frozen.buffers
-        if not self._release_when_stored:
+        self._release_when_read = self._frozen is not None and self._frozen.needs_processes
+        if not self._release_when_read:
             self._parked.release()
             self._parked = Parked()
 

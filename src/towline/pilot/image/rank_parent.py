@@ -94,6 +94,11 @@ class RankParent:
                 raise OSError(error, os.strerror(error), executable)
             return pid, self._endings[pid]
 
+    def ending_of(self, pid: int) -> asyncio.Future[int]:
+        """For a child that another has forked. Make sure afterwards that it lives, and is still the rank parent's."""
+        self._endings[pid] = self._loop.create_future()
+        return self._endings[pid]
+
     def catch_up(self) -> None:
         """Takes in what the rank parent has reported."""
         while self._channel.fileno() >= 0:

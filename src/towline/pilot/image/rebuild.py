@@ -7,7 +7,7 @@ import itertools
 import mmap
 import os
 import struct
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from functools import cache
 
 import numpy as np
@@ -40,11 +40,8 @@ def _vdso_offsets() -> list[int | None]:
     return [entry and entry - start for entry in entries]
 
 
-def clear(remote: RemoteProcess, image: RankImage) -> list[int]:
-    """Leaves nothing in the saved processes' way, and returns the entry points of this host's vDSO."""
-    states = [process.state for process in image.processes if process.state]
-    taken = {descriptor.number for state in states for descriptor in state.descriptors}
-    remote.post(Call.MOVE_CHANNEL, next(fd for fd in range(3, len(taken) + 4) if fd not in taken))
+def clear(remote: RemoteProcess) -> list[int]:
+    """Leaves no memory in a saved process's way, and returns the entry points of this host's vDSO."""
     remote.post(Call.CLOSE, 1)
     remote.post(Call.CLOSE, 2)
     flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | _MAP_FIXED_NOREPLACE
@@ -58,8 +55,15 @@ def clear(remote: RemoteProcess, image: RankImage) -> list[int]:
     return [start + offset if offset else 0 for offset in _vdso_offsets()]
 
 
+def move_channel(remote: RemoteProcess, image: RankImage) -> None:
+    """Out of the saved descriptors' way. From then on the process has none, but for a moment number 0."""
+    states = [process.state for process in image.processes if process.state]
+    taken = {descriptor.number for state in states for descriptor in state.descriptors}
+    remote.post(Call.MOVE_CHANNEL, next(fd for fd in range(3, len(taken) + 4) if fd not in taken))
+
+
 def _give_as_first(remote: RemoteProcess, fd: int) -> None:
-    """Takes over `fd`. The remote process has no descriptors yet, so it becomes number 0 there."""
+    """Takes over `fd`, which becomes number 0 there."""
     try:
         remote.give(fd, 0)
     finally:
@@ -75,7 +79,38 @@ def map_memory(
     kept: Sequence[Stretch],
     fence: NoFence,
 ) -> None:
-    """Of what the process has from the one that it was forked from, only `kept` stays."""
+    """Of what the process has from the one that it was forked from, only `kept` stays.
+
+    It opens its files itself, which saves a round trip for each. If anything fails, the proxy opens them for a second
+    try: it can do so despite their modes, and its errors name the file.
+    """
+
+    def open_there(source: Place, access: int) -> None:
+        remote.post(Call.OPEN, remote.write(SCRATCH_START, locate(source) + b"\0"), access)
+
+    def open_here(source: Place, access: int) -> None:
+        path = locate(source)
+        _give_as_first(remote, open_despite_modes(path, access, fence) if source.root else fence.open(path, access))
+
+    try:
+        _map_all(remote, state, filling, unnamed, kept, open_there)
+    except OSError:
+        _map_all(remote, state, filling, unnamed, kept, open_here)
+
+
+def _map_all(
+    remote: RemoteProcess,
+    state: ProcessState,
+    filling: Filling,
+    unnamed: Sequence[int],
+    kept: Sequence[Stretch],
+    open_as_first: Callable[[Place, int], None],
+) -> None:
+    def close_first() -> None:
+        """Whether or not it is open, since an `open` must get this number."""
+        remote.post(Call.DUP2, layout.RUN_DIR_FD, 0)
+        remote.post(Call.CLOSE, 0)
+
     for start, size_bytes in _without(0, layout.USER_SPACE_END, sorted([*kept, _RESTORER])):
         remote.post(Call.MUNMAP, start, size_bytes)
     held: tuple[Place, bool] | None = None  # what the remote process has open as number 0
@@ -90,10 +125,8 @@ def map_memory(
         elif mapping.source:
             if held != (mapping.source, mapping.opened_for_writing):
                 held = (mapping.source, mapping.opened_for_writing)
-                path, access = locate(mapping.source), os.O_RDWR if mapping.opened_for_writing else os.O_RDONLY
-                _give_as_first(
-                    remote, open_despite_modes(path, access, fence) if mapping.source.root else fence.open(path, access)
-                )
+                close_first()
+                open_as_first(mapping.source, os.O_RDWR if mapping.opened_for_writing else os.O_RDONLY)
             for start, size_bytes in _without(mapping.start, mapping.start + mapping.size_bytes, kept):
                 remote.post(Call.MMAP, start, size_bytes, place[2], flags, 0, mapping.offset + start - mapping.start)
         else:
@@ -111,16 +144,16 @@ def map_memory(
     remote.check()
 
 
-def _without(start: int, end: int, gaps: Sequence[Stretch]) -> Iterator[Run]:
+def _without(start: int, end: int, gaps: Sequence[Stretch]) -> list[Run]:
     """The pieces of a stretch that lie in none of the sorted `gaps`."""
-    for gap_start, gap_end in itertools.islice(gaps, max(0, bisect.bisect(gaps, (start, start)) - 1), None):
+    pieces = []
+    for gap_start, gap_end in gaps and itertools.islice(gaps, max(0, bisect.bisect(gaps, (start, start)) - 1), None):
         if gap_start >= end:
             break
         if gap_start > start:
-            yield start, gap_start - start
+            pieces.append((start, gap_start - start))
         start = max(start, gap_end)
-    if start < end:
-        yield start, end - start
+    return [*pieces, (start, end - start)] if start < end else pieces
 
 
 @cache
@@ -135,7 +168,6 @@ def change_directory(remote: RemoteProcess, path: bytes, fence: NoFence) -> None
         raise CannotRestore(f"the job's current directory, {os.fsdecode(path)}, does not exist here") from None
     _give_as_first(remote, fd)
     remote.post(Call.FCHDIR, 0)
-    remote.call(Call.CLOSE, 0)
 
 
 def resume(remote: RemoteProcess, state: ProcessState, vdso: Sequence[int]) -> None:
@@ -144,7 +176,8 @@ def resume(remote: RemoteProcess, state: ProcessState, vdso: Sequence[int]) -> N
         if mapping.filled and mapping.protection != _READ_WRITE:
             remote.post(Call.MPROTECT, mapping.start, mapping.size_bytes, mapping.protection)
     for mapping in state.mappings:
-        _protect(remote, mapping)
+        if mapping.guards or mapping.sealed or mapping.lock is not None:
+            _protect(remote, mapping)
     remote.post(Call.UMASK, state.umask)
     auxv = remote.write(SCRATCH_START + layout.PAGE_BYTES, state.auxv)
     addresses = struct.pack("12QIi", *state.layout, auxv, len(state.auxv), -1)
@@ -164,8 +197,6 @@ def finish(remote: RemoteProcess, state: ProcessState, host_ids: dict[int, int])
 
 
 def _protect(remote: RemoteProcess, mapping: Mapping) -> None:
-    if not (mapping.guards or mapping.sealed or mapping.lock is not None):
-        return
     remote.check()  # so that the errors below are those of their own calls
     for address, length in mapping.guards:
         try:

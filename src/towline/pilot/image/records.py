@@ -61,7 +61,7 @@ class FileStatus(msgspec.Struct, array_like=True):
         return cls(found.st_ino, found.st_size, stat.S_IMODE(found.st_mode), found.st_mtime_ns)
 
 
-class Mapping(msgspec.Struct, array_like=True):
+class Mapping(msgspec.Struct, array_like=True, gc=False):
     start: int
     size_bytes: int
     protection: int

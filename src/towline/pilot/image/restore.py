@@ -3,22 +3,18 @@
 import asyncio
 import contextlib
 import fcntl
-import functools
 import os
-import resource
-import socket
 import tempfile
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from concurrent.futures import Executor
 from dataclasses import dataclass, field
-from pathlib import Path
 from typing import BinaryIO, NamedTuple, TypeVar, TypeVarTuple
 
 import msgspec
 
 from towline.host.cpu import missing_flags
 from towline.host.descriptors import memfd_create
-from towline.host.tasks import together
+from towline.host.tasks import for_each, together
 from towline.pilot.contracts import NodeContext
 from towline.pilot.image import clocks, limits, rebuild
 from towline.pilot.image.cell_memory import Holder, end_of_views
@@ -28,11 +24,11 @@ from towline.pilot.image.paths import Roots
 from towline.pilot.image.rank_parent import RankParent
 from towline.pilot.image.records import IMAGE_VERSION, CannotRestore, NodeImages, Place, ProcessState, RankImage, decode
 from towline.pilot.image.reopen import reopen_all
+from towline.pilot.image.restorers import Restorer, stack_bytes_of, start_restorers
 from towline.pilot.image.shared_memory import SharedMemoryNames
 from towline.pilot.image.sharing import stretches_in_common
 from towline.pilot.image.tree import Tree
 from towline.pilot.image.writable_files import WritableFiles, set_status
-from towline.pilot.process import layout
 from towline.pilot.process.pids import GENERATIONS_OF_VERSION_5, PidTable, Window, generations_of, next_generation
 from towline.pilot.process.remote_process import Call, RemoteProcess
 from towline.protocol.base import Digest
@@ -132,6 +128,7 @@ class Restoration:
     images: dict[int, RankImage]
     writable: WritableFiles = field(default_factory=WritableFiles)
     trees: list[Tree] = field(default_factory=list)
+    _restorers: dict[int, Restorer] = field(default_factory=dict)  # by rank, until its tree has it
     _resumed_at: clocks.Readings | None = None  # the same for all ranks, so that those who shared a clock still do
     _of_cells: dict[Holder, BinaryIO] = field(default_factory=dict)
     _making: asyncio.Lock = field(default_factory=asyncio.Lock)
@@ -143,8 +140,25 @@ class Restoration:
         return await asyncio.get_running_loop().run_in_executor(self.threads, function, *arguments)
 
     def close(self) -> None:
+        while self._restorers:
+            self._restorers.popitem()[1].remote.dismiss()
         self.writable.close()
         self._cells_stack.close()
+
+    async def begin(self, stdio: Mapping[int, Sequence[int]]) -> None:
+        """Call it before `restore`."""
+        groups: dict[int, list[int]] = {}
+        for rank, image in self.images.items():
+            if image.processes:
+                groups.setdefault(stack_bytes_of(image), []).append(rank)
+        for stack_bytes, ranks in groups.items():
+            try:
+                started = await start_restorers(
+                    self.rank_parent, len(ranks), stack_bytes, stdio[ranks[0]][1:], self.threads
+                )
+            except OSError as error:
+                raise CannotRestore(f"rank {ranks[0]} could not be rebuilt: {error}") from error
+            self._restorers.update(zip(ranks, started, strict=True))
 
     async def restore(self, rank: int, image: RankImage, stdio: Sequence[int]) -> Restored:
         try:
@@ -154,21 +168,11 @@ class Restoration:
 
     async def _restore(self, rank: int, image: RankImage, stdio: Sequence[int]) -> Restored:
         states = {process.pid: process.state for process in image.processes if process.state}
-        # The limit at exec decides how much room later mappings leave for the stack.
-        stack_limits = [state.limits[resource.RLIMIT_STACK] for state in states.values()]
-        stack_bytes = -1 if -1 in stack_limits else max(stack_limits)
-        ours, theirs = socket.socketpair()
-        with theirs, contextlib.ExitStack() as on_error:
-            on_error.enter_context(ours)
-            pid, ending = await self.rank_parent.spawn(
-                str(layout.RESTORER), ["towline-restorer"], {}, Path("/"), [theirs.fileno(), *stdio[1:]], stack_bytes
-            )
-            on_error.pop_all()
-        self.bind(rank, pid)
-        root = RemoteProcess(ours, pid)
+        root, ending, vdso = self._restorers.pop(rank)
         self.trees.append(tree := Tree(image, root))
-        remotes, vdso = tree.remotes, await self._run(rebuild.clear, root, image)
-        found = await together(map(self.copies.find, image.copies))
+        self.bind(rank, root.pid)
+        rebuild.move_channel(root, image)
+        remotes, found = tree.remotes, await self.copies.find_all(image.copies)
         copies = {copy.path: path for copy, path in zip(image.copies, found, strict=True)}
         with contextlib.ExitStack() as stack:
             unnamed = [await self._restore_unnamed(rank, image, number, stack) for number in range(len(image.unnamed))]
@@ -203,7 +207,7 @@ class Restoration:
         host_ids = {known: host_id for host_id, known in pids.restored.items()}
         for known, state in states.items():
             await self._run(rebuild.finish, remotes[known], state, host_ids)
-        return Restored(pid, ending, pids, time)
+        return Restored(root.pid, ending, pids, time)
 
     async def _restore_unnamed(self, rank: int, image: RankImage, number: int, stack: contextlib.ExitStack) -> BinaryIO:
         if not (first := image.shared_in_cell.get(number)):
@@ -256,10 +260,14 @@ class Restoration:
             template = filled[state.template] if state.template else None
             filled[known] = state, await self._restore_memory(tree.remotes[known], state, template, copies, unnamed)
 
-        await self._run(tree.grow, filled)
+        async def grow() -> None:
+            if not tree.is_grown:
+                await self._run(tree.grow, filled)
+
+        await grow()
         while wave := [known for known in states if known in tree.remotes and known not in filled]:
             await together(map(fill, wave))
-            await self._run(tree.grow, filled)
+            await grow()
 
     async def _restore_memory(
         self,
@@ -274,36 +282,36 @@ class Restoration:
 
         for place in {mapping.source for mapping in state.mappings if mapping.source and mapping.source.root}:
             await self.roots.materialize(place)
-        fence = self.context.fence
-        limits.lift_for_restore(remote.pid)
-        filling = await self._run(filling_for, remote, state, self._windows)
-        kept = await self._run(stretches_in_common, state, template[0], template[1].addresses()) if template else []
-        await self._run(
-            rebuild.map_memory, remote, state, filling, locate, [file.fileno() for file in unnamed], kept, fence
-        )
-        if template:
-            await self._run(inherit, filling, template[1], kept)
-        if state.cwd_may_be_absent and fence.may_write(state.cwd.path):
-            await self._run(functools.partial(os.makedirs, fence.on_node(state.cwd.path), exist_ok=True))
-        await self._run(rebuild.change_directory, remote, self.roots.path(state.cwd), fence)
-        await self._run(remote.give, self._windows.buffer.fd, WINDOWS_FD)
-        await self._fill(filling)
+
+        def prepare() -> Filling:
+            fence, filling = self.context.fence, filling_for(remote, state, self._windows)
+            limits.lift_for_restore(remote.pid)
+            kept = stretches_in_common(state, template[0], template[1].addresses()) if template else []
+            rebuild.map_memory(remote, state, filling, locate, [file.fileno() for file in unnamed], kept, fence)
+            if template:
+                inherit(filling, template[1], kept)
+            if state.cwd_may_be_absent and fence.may_write(state.cwd.path):
+                os.makedirs(fence.on_node(state.cwd.path), exist_ok=True)
+            rebuild.change_directory(remote, self.roots.path(state.cwd), fence)
+            remote.give(self._windows.buffer.fd, WINDOWS_FD)
+            return filling
+
+        await self._fill(filling := await self._run(prepare))
         remote.post(Call.CLOSE, WINDOWS_FD)
         return filling
 
     async def _fill(self, filling: Filling) -> None:
-        remaining, turns, pages = enumerate(filling.chunks), asyncio.Semaphore(_FILLS_A_PROCESS), self.context.pages
+        turns, pages = asyncio.Semaphore(_FILLS_A_PROCESS), self.context.pages
 
-        async def fill() -> None:
-            for index, digest in remaining:
-                if pages:  # outside the turn, or a rank whose chunks come last would hold up the others
-                    await pages.wait_for(digest)
-                async with self._fetching:
-                    chunk = await (pages or self.context.reader).get(digest)
-                    async with turns:
-                        await self._run(filling.fill, index, chunk)
+        async def fill(index: int) -> None:
+            if pages:  # outside the turn, or a rank whose chunks come last would hold up the others
+                await pages.wait_for(filling.chunks[index])
+            async with self._fetching:
+                chunk = await (pages or self.context.reader).get(filling.chunks[index])
+                async with turns:
+                    await self._run(filling.fill, index, chunk)
 
-        await together(fill() for _ in range(_CHUNKS_AT_ONCE_A_PROCESS))
+        await for_each(range(len(filling.chunks)), fill, _CHUNKS_AT_ONCE_A_PROCESS)
         await self._run(filling.check)
 
 

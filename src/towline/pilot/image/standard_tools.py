@@ -42,7 +42,7 @@ def _tool_of(pid: int) -> bytes | None:
     tool = words[1] if (name := os.path.basename(words[0])) == b"busybox" and words[1:] else name
     if tool not in _HELP_TEXTS:
         return None
-    code = (each for each in procfs.regions(procfs.read_smaps(pid)) if each.inode and b"x" in each.permissions)
+    code = (each for each in procfs.regions(pid) if each.inode and b"x" in each.permissions)
     return (
         tool if any(_has_help_of(tool, each.path, each.inode) for each in code if os.path.exists(each.path)) else None
     )

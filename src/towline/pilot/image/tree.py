@@ -17,7 +17,7 @@ from towline.pilot.process import layout, procfs
 from towline.pilot.process.layout import SCRATCH_START
 from towline.pilot.process.remote_process import Call, RemoteProcess
 
-_CLONE_PARENT, _WAIT_FOR_ANY_KIND, _PR_SET_CHILD_SUBREAPER = 0x8000, 0x40000000, 36
+CLONE_PARENT, _WAIT_FOR_ANY_KIND, _PR_SET_CHILD_SUBREAPER = 0x8000, 0x40000000, 36
 _UNSEEN = 0  # flags of a fork whose end sends no signal
 
 
@@ -37,6 +37,10 @@ class Tree:
             self.remotes[first.pid], self._sessions[first.pid] = root, first.pid
             del self._waiting[first.pid]
 
+    @property
+    def is_grown(self) -> bool:
+        return not self._waiting
+
     def grow(self, filled: Container[int]) -> None:
         """Forks all that can be forked while only these have their memory."""
         count = None
@@ -51,9 +55,9 @@ class Tree:
         if not parent and process.parent in self._processes:
             return
         if template and template != process.parent:
-            remote = self._fork(self.remotes[template], _CLONE_PARENT)
+            remote = self._fork(self.remotes[template], CLONE_PARENT)
         elif session is None or (parent and self._sessions[process.parent] == session):
-            remote = self._fork(parent or self._root, signal.SIGCHLD | (0 if parent else _CLONE_PARENT))
+            remote = self._fork(parent or self._root, signal.SIGCHLD | (0 if parent else CLONE_PARENT))
         elif not template and (leader := self._leader_of(session, parent or self._root)):
             remote = self._fork_for_adoption(leader, parent)
         else:

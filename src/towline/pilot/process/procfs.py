@@ -3,7 +3,6 @@
 import ctypes
 import os
 import re
-from functools import lru_cache
 from typing import NamedTuple
 
 from towline.pilot.process import layout
@@ -14,6 +13,7 @@ _libc = ctypes.CDLL(None, use_errno=True)
 _libc.syscall.restype = ctypes.c_long
 
 _ROW = re.compile(rb"([^:\n]+):[ \t]*(.*)\n")
+_LINE_OF_MAPS = re.compile(rb"(\w+)-(\w+) (\S+ )(\w+) (.*)\n")
 _SMAPS_STEP_BYTES, _SMAPS_STEPS = 2048, 128
 
 
@@ -25,9 +25,15 @@ class Region(NamedTuple):
     device_numbers: bytes
     inode: int
     path: bytes
+    # Only smaps gives these two.
     own_bytes: int  # in pages that no file holds
     flags: bytes  # two letters each, between spaces; `pk` is added for a protection key
-    is_unchanged_file: bool  # a private mapping of a file, with no pages or guards of its own, and of no device
+
+    @classmethod
+    def of(cls, start: int, end: int, offset: int, text: bytes, own_bytes: int = 0, flags: bytes = b"") -> "Region":
+        """`text` has the other words of its line in maps."""
+        permissions, device, inode, *path = text.split(None, 3)
+        return cls(start, end, permissions, offset, device, int(inode), b"".join(path), own_bytes, flags)
 
     @property
     def size_bytes(self) -> int:
@@ -74,37 +80,14 @@ def as_seen_by(pid: int, path: bytes) -> bytes:
     return os.path.join(b"/proc/%d/cwd" % pid, re.sub(rb"^/(dev|proc/self)/fd/", b"/proc/%d/fd/" % pid, path))
 
 
-def regions(smaps: bytes) -> list[Region]:
-    """This is on the path of every pause, for every rank, which is why it uses no regular expression."""
-    found = []
-    parts = smaps.split(b"\nVmFlags:")
-    counts = parts[0]
-    for part in parts[1:]:
-        flags, _, following = part.partition(b"\n")
-        own_kb = 0
-        for key in (b"\nAnonymous:", b"\nSwap:"):
-            at = counts.rindex(key) + len(key)
-            own_kb += int(counts[at : counts.index(b"k", at)])
-        if not counts.endswith(b" 0") and b"\nProtectionKey:" in counts[-32:]:
-            flags += b" pk"
-        found.append(_region(counts[: counts.index(b"\n")], own_kb, flags))
-        counts = following
-    return found
-
-
-@lru_cache(maxsize=1 << 15)  # nearly all regions are as they were at the last cut
-def _region(heading: bytes, own_kb: int, flags: bytes) -> Region:
-    span, permissions, offset, device, inode, *path = heading.split(None, 5)
-    start, end = span.split(b"-")
-    place = (int(start, 16), int(end, 16), permissions, int(offset, 16))
-    is_special = own_kb or {b"gu", b"io", b"pf"}.intersection(flags.split())
-    is_unchanged_file = bool(int(inode)) and permissions.endswith(b"p") and not is_special
-    return Region(*place, device, int(inode), b"".join(path), own_kb << 10, flags, is_unchanged_file)
+def regions(pid: int) -> list[Region]:
+    lines = _LINE_OF_MAPS.findall(read(pid, "maps"))
+    return [Region.of(int(start, 16), int(end, 16), int(at, 16), may + rest) for start, end, may, at, rest in lines]
 
 
 def vdso_parts(pid: int) -> list[Region]:
     """The kernel's data and then its code, which lie side by side."""
-    return [region for region in regions(read_smaps(pid)) if region.path.startswith((b"[vvar", b"[vdso"))]
+    return [region for region in regions(pid) if region.path.startswith((b"[vvar", b"[vdso"))]
 
 
 def read_smaps(pid: int) -> bytes:

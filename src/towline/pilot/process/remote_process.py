@@ -9,6 +9,9 @@ import threading
 from collections.abc import Iterator
 from enum import IntEnum
 
+import numpy as np
+import numpy.typing as npt
+
 from towline.host.layouts import image as native
 from towline.host.layouts import packer
 from towline.store.api import Data
@@ -28,6 +31,7 @@ class Call(IntEnum):
     CALL = native.OP_CALL
     RECEIVE = native.OP_RECEIVE
     SEND = native.OP_SEND
+    OPEN = 2
     CLOSE = 3
     MMAP = 9
     MPROTECT = 10
@@ -36,6 +40,7 @@ class Call(IntEnum):
     MREMAP = 25
     MINCORE = 27
     MADVISE = 28
+    DUP2 = 33
     GETITIMER = 36
     GETPID = 39
     BIND = 49
@@ -111,6 +116,13 @@ class RemoteProcess:
     def post(self, call: Call, *arguments: int, wants_reply: bool = False) -> None:
         self._posted += _OP.pack(call, *arguments, *(0,) * (6 - len(arguments)), wants_reply)
 
+    def post_each(self, call: Call, count: int, *arguments: int | npt.NDArray[np.int64]) -> None:
+        """So many calls at once. An argument is a number, or an array with one for each call."""
+        ops = np.zeros((count, _OP.size // 8), np.int64)
+        for column, argument in enumerate((call, *arguments)):
+            ops[:, column] = argument
+        self._posted += ops.tobytes()
+
     def flush(self) -> None:
         posted, self._posted = self._posted, bytearray()
         self._channel.sendall(posted)
@@ -162,7 +174,11 @@ class RemoteProcess:
 
     def give(self, fd: int, number: int = -1, *, close_on_exec: bool = False) -> int:
         """Hands over a copy of `fd`, as `number` if one is given, and returns its number there."""
-        self.post(Call.TAKE_FD, number, os.O_CLOEXEC * close_on_exec, wants_reply=True)
+        self.post_give(fd, number, close_on_exec=close_on_exec, wants_reply=True)
+        return self.result()
+
+    def post_give(self, fd: int, number: int, *, close_on_exec: bool = False, wants_reply: bool = False) -> None:
+        """The caller may close `fd` at once. Wait for a call soon: an account may have only so many in flight."""
+        self.post(Call.TAKE_FD, number, os.O_CLOEXEC * close_on_exec, wants_reply=wants_reply)
         self.flush()
         socket.send_fds(self._channel, [b"."], [fd])
-        return self.result()

@@ -46,7 +46,7 @@ async def _run_unwinder(stopped: list[Stopped]) -> bytes:
 
 
 def _describe(remote: RemoteProcess, first_thread: int, fence: NoFence) -> Stopped:
-    regions = procfs.regions(procfs.read_smaps(remote.pid))
+    regions = procfs.regions(remote.pid)
     binaries, heads = [], dict[bytes, procfs.Region]()
     for region in regions:
         if region.inode and not region.offset:
