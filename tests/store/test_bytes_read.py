@@ -10,9 +10,11 @@ import pytest
 
 from tests.store.steps import CUT, assert_readable, failure, repeated_bytes, write
 from tests.store.test_copies import flip_a_bit
+from tests.support.mesh import until
 from tests.support.stores import Stores
 from towline.host.tasks import batches
 from towline.protocol.deployment import LinkConfig, Timing
+from towline.store import pack_writer
 from towline.store.api import MAX_CHUNK_BYTES, digest_of
 from towline.store.server.roots import RECHECKED_BYTES
 
@@ -61,6 +63,25 @@ async def test_no_copy_counts_until_it_has_been_read_back(tmp_path, at_once):
         await stores.admin().make_durable(root, "b", ["a"], is_cut=True)
         stores.kill("a", 0)
         await assert_readable(stores.client("b"), chunks)
+
+
+@pytest.mark.parametrize("copy_to", [["a"], []], ids=["to count here", "only stored"])
+async def test_a_cut_that_no_copy_reads_is_read_back_while_it_is_written(tmp_path, monkeypatch, copy_to):
+    monkeypatch.setattr(pack_writer, "_IDLE_S", 3600)
+    async with Stores(tmp_path, servers=1, direct=True) as stores:
+
+        def chunks_read():
+            return int(Path(f"/proc/{stores.processes['store', 'a', 0].pid}/io").read_text().split()[1]) >> 22
+
+        writer, before = stores.client("a").writer("a", CUT, copy_to), chunks_read()
+        chunks = [await writer.put(os.urandom(MAX_CHUNK_BYTES)) for _ in range(20)]
+        if copy_to:
+            await until(lambda: chunks_read() - before >= 16)
+        root = await writer.put_manifest(b"root", chunks)
+        await writer.sync()
+        assert len([blob for blob in stores.blobs("a") if blob.suffix == ".pack"]) == (2 if copy_to else 1)
+        await stores.admin().make_durable(root, "a", ["a"], is_cut=True)
+        assert 20 <= chunks_read() - before < 32  # those that are being hashed at that moment may be read twice
 
 
 async def test_a_source_reads_by_itself_once_the_copy_has_failed(tmp_path):

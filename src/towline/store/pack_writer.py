@@ -12,9 +12,9 @@ from pathlib import Path
 from typing import TypeVar
 
 from towline.host.clock import now_s
-from towline.host.tasks import for_each
+from towline.host.tasks import batches, for_each
 from towline.protocol.base import Digest
-from towline.protocol.store import DropPack, HandOver, Hold, OpenPacks, PackDirectory
+from towline.protocol.store import MAX_DIGESTS, Claim, DropPack, HandOver, Hold, OpenPacks, PackDirectory
 from towline.protocol.transfers import Priority, Urgency
 from towline.store.api import Data, StoreError, digest_of
 from towline.store.fleet import Fleet
@@ -30,6 +30,7 @@ _WRITES_AT_ONCE = 8
 _CHUNKS_A_TURN = 16  # that a thread makes and writes before the event loop hears of them
 _IDLE_S = 5.0  # after which a pack is handed over, since its cut may have been given up
 _LEAST_STREAMED_S, _STREAMED_SHARE = 0.02, 0.1  # a pack that is awaited elsewhere closes at this share of the cut's age
+_READ_BACK_PACK_BYTES = 64 << 20  # one that is read back early closes at this size, or at that share of the cut so far
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -72,7 +73,11 @@ class PackWriter:
         urgency: Urgency,
         priority: Priority,
         through_servers: Callable[[Chunks], Awaitable[None]],
+        *,
+        is_read_back_early: bool,
     ) -> None:
+        """`is_read_back_early`: the cut is to count here, and no copy will read it back."""
+        self._is_read_back_early, self._sealed_bytes = is_read_back_early, 0
         self._fleet, self._hold, self._copy_to, self._urgency = fleet, hold, list(copy_to), urgency
         self._site = fleet.network.identity.site
         self._through_servers = through_servers
@@ -262,7 +267,7 @@ class PackWriter:
                 self._has_given_up = True
                 return None
             name, self._count = f"{self._directory.name}/{self._count}.pack", self._count + 1
-            pack = _Pack(name, await self._off_loop(PackFile, self._top / name), self._directory.most_bytes)
+            pack = _Pack(name, await self._off_loop(PackFile, self._top / name), self._next_pack_bytes())
         except (OSError, StoreError) as error:
             if self._server and isinstance(error, FileNotFoundError | PermissionError):
                 self._server.unshared_since_s = now_s()  # a directory of the same name on this node's own disk
@@ -271,6 +276,10 @@ class PackWriter:
         if self._copy_to:
             self._seal_after(pack, max(_LEAST_STREAMED_S, _STREAMED_SHARE * (now_s() - self._began_s)))
         return pack
+
+    def _next_pack_bytes(self) -> int:
+        soon_bytes = max(_READ_BACK_PACK_BYTES, int(_STREAMED_SHARE * self._sealed_bytes))
+        return min(soon_bytes, self._directory.most_bytes) if self._is_read_back_early else self._directory.most_bytes
 
     async def _open_directory(self) -> bool:
         """At any one server that shares its file system with this node, has room, and is neither hung nor slow."""
@@ -294,7 +303,7 @@ class PackWriter:
 
     def _seal(self, pack: _Pack) -> None:
         if pack is self._open:
-            self._open = None
+            self._open, self._sealed_bytes = None, self._sealed_bytes + pack.end
             if pack.timer:
                 pack.timer.cancel()
             task = self._fleet.background.start(self._hand_over(pack))
@@ -325,7 +334,7 @@ class PackWriter:
                     urgency=self._urgency,
                     priority=self._priority.after(now_s() - self._began_s),
                 )
-                await or_elsewhere(self._ask_to_take(request), [self._server], lambda: self._send_again(pack))
+                await or_elsewhere(self._ask_to_take(request, pack), [self._server], lambda: self._send_again(pack))
             except (OSError, StoreError) as error:
                 self._give_up(error)
                 with contextlib.suppress(OSError):
@@ -337,9 +346,12 @@ class PackWriter:
         except (OSError, StoreError) as error:
             self._failure = self._failure or (error if isinstance(error, StoreError) else StoreError(str(error)))
 
-    async def _ask_to_take(self, request: HandOver) -> None:
+    async def _ask_to_take(self, request: HandOver, pack: _Pack) -> None:
         assert self._server
         self._directory.most_bytes = await self._server.call(request, int)
+        if self._is_read_back_early and pack.end >= _READ_BACK_PACK_BYTES:
+            for batch in batches([place.digest for place in pack.places], MAX_DIGESTS):
+                self._fleet.background.start(self._server.hint(Claim(digests=list(batch))))
 
     async def _drop(self, pack: _Pack) -> None:
         if self._server and not self._server.is_suspect():

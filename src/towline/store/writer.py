@@ -80,10 +80,12 @@ class SiteWriter:
         self._surely_new: set[Digest] = set()  # of the chunks that have yet to be sent
         # A pack is written without a look at what the site has, so each try would store the output once more.
         self._is_repeat = hold.cut >= FINAL_CUT_AGAIN
-        is_packed = is_own_cut and not self._is_repeat
-        self._packs = (
-            PackWriter(fleet, hold, self._copy_to, urgency, priority, self._through_servers) if is_packed else None
-        )
+        self._packs: PackWriter | None = None
+        if is_own_cut and not self._is_repeat:
+            is_alone = bool(copy_to) and not self._copy_to
+            self._packs = PackWriter(
+                fleet, hold, self._copy_to, urgency, priority, self._through_servers, is_read_back_early=is_alone
+            )
 
     async def put(self, data: Data) -> Digest:
         return await self._put(data, is_surely_new=False)
