@@ -450,7 +450,7 @@ def rank_reports():
         near, far = socket.socketpair()
         with near, far:
             far.sendall(bytes(8 + 32) + data[:64] + b"\x0f" * 8192 + data[64:]), far.shutdown(socket.SHUT_WR)
-            report = capture.Report(RemoteProcess(near, 1))
+            list((report := capture.Report(RemoteProcess(near, 1))).read())
             assert len(report.excluded) * layout.RANGE.size <= len(data) - 64
             assert 1 << 20 not in report or report._channel == 1 << 20
 

@@ -130,10 +130,11 @@ class AddressSpace:
         self.outside_files: dict[bytes, os.stat_result] = {}
         self._remote, self._files, self._cell = remote, files, cell
         regions, left_out = memory.regions, _indices_to_leave_out(memory.regions, excluded, files)
+        own, guards = memory.own_and_guard_pages()
         is_filled = np.zeros(len(regions.kinds), np.bool_)
-        is_filled[memory.own[:, 2]] = True
+        is_filled[own[:, 2]] = True
         by_index = self._plain_mappings(regions, is_filled.tolist(), left_out)
-        is_listed = np.ones(len(by_index), np.bool_)  # whether the pages to save are those in `memory.own`
+        is_listed = np.ones(len(by_index), np.bool_)  # whether the pages to save are those in `own`
         others: list[tuple[int, int, int]] = []
         for index in [index for index, mapping in enumerate(by_index) if not mapping]:
             region, is_listed[index] = regions[index], False
@@ -148,13 +149,13 @@ class AddressSpace:
                 mapping.filled = True
                 others += ((*run, index) for run in chosen)
             is_listed[index] = mapping.source is not None
-        for address, length, index in memory.guards[is_listed[memory.guards[:, 2]]].tolist():
+        for address, length, index in guards[is_listed[guards[:, 2]]].tolist():
             if guarded := by_index[index]:
                 guarded.guards = [*guarded.guards, (address, length)]
         self.mappings: list[Mapping] = list(filter(None, by_index))
         # With pages to save, so they must be opened up for the copy.
         self.unreadable = [each for each in self.mappings if each.filled and not each.protection & mmap.PROT_READ]
-        runs = np.concatenate((memory.own[is_listed[memory.own[:, 2]]], np.array(others, np.int64).reshape(-1, 3)))
+        runs = np.concatenate((own[is_listed[own[:, 2]]], np.array(others, np.int64).reshape(-1, 3)))
         runs[:, 2] = np.array([bool(each and each.source) for each in by_index])[runs[:, 2]]
         # By rising address: that, the length, and whether zeros must be kept, since they hide the pages of a file.
         self.runs: Rows = runs[np.argsort(runs[:, 0], kind="stable")]

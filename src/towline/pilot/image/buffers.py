@@ -24,7 +24,6 @@ from towline.pilot.process.remote_process import Call
 from towline.store import pool
 
 _MEMORY_POLL_S = 0.25
-_AT_HAND_GROWTH = 1.05
 # Of the ranks' memory. The first stays free, for a program that grows while its image is being stored. Kept buffers go
 # once less than the second is free.
 _LEFT_FREE_SHARE, _LEAST_FREE_SHARE = 0.5, 0.45
@@ -114,11 +113,6 @@ class Buffers:
             short_share = min(max(1 - (spare_bytes() - _LEFT_FREE_SHARE * self._ranks_bytes) / more_bytes, 0), 1)
         fitting = {pid: int(sizes[pid] - short_share * lacking[pid]) // PAGE_BYTES * PAGE_BYTES for pid in sizes}
         return {pid: Room(buffers[pid], size_bytes) for pid, size_bytes in fitting.items() if size_bytes}
-
-    def at_hand(self, pid: int, size_bytes: int) -> Room | None:
-        """The process's kept buffer, if it is nearly large enough. The caller must still `take` it afterwards."""
-        buffer = self._kept.get(pid)
-        return Room(buffer, size_bytes) if buffer and size_bytes <= buffer.used_bytes * _AT_HAND_GROWTH else None
 
     def keep(self, rooms: Mapping[int, Room]) -> None:
         self._kept.update((pid, room.buffer) for pid, room in rooms.items())

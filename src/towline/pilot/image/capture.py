@@ -36,17 +36,20 @@ class Report:
     """What a parked process says of itself: `struct report` in native/image/internal.h."""
 
     def __init__(self, remote: RemoteProcess) -> None:
-        with remote.session():
+        self._remote, self.has_collected_again = remote, False
+
+    def read(self) -> Iterator[None]:
+        """Comes first. A job for `in_turns`."""
+        with (remote := self._remote).session():
             address = struct.unpack("q", remote.receive(8))[0]
-            report = remote.read(address, layout.REPORT.size)
-            self._collect, *numbers, self._hidden = layout.REPORT.unpack(report)
+            yield remote.ask_for(address, layout.REPORT.size)
+            self._collect, *numbers, self._hidden = layout.REPORT.unpack(remote.receive(layout.REPORT.size))
             self.rank, self.resume, self.brk, self.vdso, self.registers, self.pending, self._channel, count = numbers
             if not 0 <= count <= layout.MAX_EXCLUDED:
                 raise CannotCut("a process has overwritten the memory of Towline's library. Check it for stray writes")
-            ranges = remote.read(address + layout.REPORT.size, count * layout.RANGE.size)
+            yield remote.ask_for(address + layout.REPORT.size, count * layout.RANGE.size)
+            ranges = remote.receive(count * layout.RANGE.size)
         self.excluded: list[Run] = sorted(run for run in layout.RANGE.iter_unpack(ranges) if run[0])
-
-        self._remote, self.has_collected_again = remote, False
 
     def collect_signals_again(self) -> None:
         """Has each thread take the signals that have come for it since it parked. That may change the memory's map."""
@@ -115,7 +118,6 @@ class NodeAtCut:
     def read_ahead(self, pids: Iterable[int]) -> None:
         """Reads what needs more of the kernel's time than the interpreter's, so many threads can do it at once."""
         for pid in pids:
-            self.reports[pid] = self.reports.get(pid) or Report(self.parked.remotes[pid])
             self.memory_maps[pid] = MemoryMap(self.parked.remotes[pid])
 
 

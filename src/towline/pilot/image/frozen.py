@@ -3,9 +3,10 @@
 import asyncio
 import contextlib
 import functools
+import itertools
 import os
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from typing import NamedTuple, TypeVar, TypeVarTuple
@@ -26,6 +27,7 @@ from towline.store.api import Writer
 
 _SEGMENT_PAGES = 64 * codec.RAW_PAGES_A_CHUNK  # a larger process is encoded by several threads
 _MOST_AT_ONCE, _MOST_WINDOWS = 64, 16
+_THREADS_A_CORE, _LEAST_THREADS, _LEAST_BYTES_A_THREAD = 2, 4, 32 << 20
 _SMALL_TABLE_PAGES = 16384  # threads that work on such tables only take the interpreter's lock from each other
 _SMALL_IMAGE_BYTES = 128 << 10  # of a rank's record
 _Result = TypeVar("_Result")
@@ -101,22 +103,28 @@ class FrozenImages:
     async def _run(self, function: Callable[[*_Arguments], _Result], *arguments: *_Arguments) -> _Result:
         return await asyncio.get_running_loop().run_in_executor(self._threads, function, *arguments)
 
+    def _processes(self) -> Iterator[CapturedProcess]:
+        return (process for rank in self._ranks for process in rank.processes)
+
     def _buffered_bytes(self, process: CapturedProcess) -> int:
         return room.size_bytes if (room := self.buffers.get(process.remote.pid)) else 0
 
     @property
     def needs_processes(self) -> bool:
-        processes = (process for rank in self._ranks for process in rank.processes)
-        return not self._all_read.is_set() and any(self._buffered_bytes(p) < p.space.size_bytes for p in processes)
+        lacking = (self._buffered_bytes(process) < process.space.size_bytes for process in self._processes())
+        return not self._all_read.is_set() and any(lacking)
 
     def _add_encoders(self) -> None:
         """Ranks wait for each other, so all lose as much time as the core that encodes the most.
 
-        So there is a thread for each core, and where running ranks have most of the cores, each keeps to its own.
+        So each core has its threads, and where running ranks have most of the cores, they keep to it. One encodes while
+        the other waits for the disk. A small image gets fewer, since each takes fresh memory and the interpreter's lock.
         """
-        cores = sorted(os.sched_getaffinity(0))
+        cores, size_bytes = sorted(os.sched_getaffinity(0)), sum(p.space.size_bytes for p in self._processes())
+        most = _MOST_WINDOWS if self.needs_processes else _MOST_AT_ONCE
+        count = min(most, _THREADS_A_CORE * len(cores), max(_LEAST_THREADS, size_bytes // _LEAST_BYTES_A_THREAD))
         is_crowded = not self.needs_processes and 2 * self._ranks_cores > len(cores)
-        for core in cores[: _MOST_WINDOWS if self.needs_processes else _MOST_AT_ONCE]:
+        for core in itertools.islice(itertools.cycle(cores), count):
             bind = functools.partial(_bind_thread, core) if is_crowded else None
             self._idle.put_nowait(_Encoder(ThreadPoolExecutor(1, "encode", bind)))
 
@@ -207,9 +215,16 @@ class FrozenImages:
             encoder.window = encoder.window or Buffer()
             parts = pages.through_window(process.remote, process.space, encoder.window, some)
         unnamed: deque[Chunk] = deque()
-        chunks = pages.changed_chunks(self._stored.key, table, parts, len(some), unnamed.append)
-        while done := await writer.put_some(chunks, encoder.thread, rank):
-            for digest, _ in done:
+        is_read = False  # this saves a small process half of its calls to a thread
+
+        def until_read() -> Iterator[tuple[Buffer, codec.Table]]:
+            nonlocal is_read
+            yield from parts
+            is_read = True
+
+        chunks = pages.changed_chunks(self._stored.key, table, until_read(), len(some), unnamed.append)
+        while not is_read:
+            for digest, _ in await writer.put_some(chunks, encoder.thread, rank):
                 unnamed.popleft().digest = digest
         self._idle.put_nowait(encoder)
 

@@ -21,7 +21,7 @@ Run = tuple[int, int]  # address and length
 Stretch = tuple[int, int]  # start and end
 
 _STEP_BYTES = 256 << 20
-_LARGE_BYTES = 16 << 20
+_LARGE_BYTES, _MANY_REGIONS = 16 << 20, 1000
 _LEAST_SPARSE_BYTES = 1 << 20
 _NEGLIGIBLE_PART = 100
 _IS_RESIDENT = bytes(answer & 1 for answer in range(256))
@@ -35,13 +35,19 @@ _NEGLIGIBLE_GAP_BYTES = 4 << 20  # reading its entries takes no longer than one 
 
 
 class MemoryMap:
-    """A parked process's regions, and their own pages, which the kernel lists at 8 ms a GB.
-
-    `own` and `guards` have a row for each run of pages, in no order: its address, its length and its region's index.
-    """
+    """A parked process's regions. Where they are many or large, it also lists their pages at once, at 8 ms a GB."""
 
     def __init__(self, remote: RemoteProcess) -> None:
-        self.regions = Regions(remote.pid)
+        self._remote, self.regions = remote, Regions(remote.pid)
+        is_slow = len(self.regions.kinds) > _MANY_REGIONS or sum(self.regions.rows["own_bytes"].tolist()) > _LARGE_BYTES
+        self._pages = self._list_pages() if is_slow else None
+
+    def own_and_guard_pages(self) -> tuple[Rows, Rows]:
+        """Each has a row for each run of pages, in no order: its address, its length and its region's index."""
+        return self._pages or self._list_pages()
+
+    def _list_pages(self) -> tuple[Rows, Rows]:
+        remote = self._remote
         starts, ends, own_bytes = (self.regions.rows[name] for name in ("start", "end", "own_bytes"))
         sizes, spans = ends - starts, np.column_stack((starts, ends))
         has_own = (own_bytes > 0) & (self.regions.rows["is_shared"] == 0)
@@ -57,8 +63,7 @@ class MemoryMap:
         is_guard, runs = listed[:, 2] > 0, listed.copy()
         runs[:, 2] = starts.view(np.uint64).searchsorted(runs[:, 0].view(np.uint64), "right") - 1
         whole = np.column_stack((starts[is_whole], sizes[is_whole], np.flatnonzero(is_whole)))
-        self.own: Rows = np.concatenate((runs[~is_guard], whole))
-        self.guards: Rows = runs[is_guard]
+        return np.concatenate((runs[~is_guard], whole)), runs[is_guard]
 
 
 def _is_nearly_full(pid: int, region: Region) -> bool:

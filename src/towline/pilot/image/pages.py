@@ -14,6 +14,7 @@ from towline.pilot.image.address_space import AddressSpace
 from towline.pilot.image.buffers import Buffer
 from towline.pilot.image.page_table import Chunk, PageTable, run_starts
 from towline.pilot.image.regions import Rows
+from towline.pilot.image.tasks import in_turns
 from towline.pilot.process.layout import PAGE_BYTES
 from towline.pilot.process.remote_process import Call, RemoteProcess
 from towline.store.api import Data
@@ -23,15 +24,19 @@ _SENT_AT_ONCE_BYTES = 4 << 20
 _numbering = threading.Lock()
 
 
-def copy_out(remote: RemoteProcess, space: AddressSpace, runs: Rows, buffer: Buffer) -> None:
-    """The process does the copying, on its own core and with no right to trace. The runs land end to end."""
+def copy_out(remote: RemoteProcess, space: AddressSpace, runs: Rows, buffer: Buffer) -> Iterator[None]:
+    """A job for `in_turns`. The runs land end to end.
+
+    The process does the copying, on its own core and with no right to trace.
+    """
     addresses, lengths = runs[:, 0], runs[:, 1]
     offsets, size_bytes = np.cumsum(lengths) - lengths, int(lengths.sum())
     os.ftruncate(buffer.fd, max(os.fstat(buffer.fd).st_size, size_bytes))
     # The buffer is a file, and writing past `ulimit -f` would kill the process.
     is_limited = 0 <= resource.prlimit(remote.pid, resource.RLIMIT_FSIZE)[0] < size_bytes
     with remote.session():
-        fd = remote.give(buffer.fd)
+        yield remote.post_give(buffer.fd, -1, wants_reply=True)
+        fd = remote.result()
         for mapping in space.unreadable:
             remote.post(Call.MPROTECT, mapping.start, mapping.size_bytes, mapping.protection | mmap.PROT_READ)
         if is_limited:
@@ -42,7 +47,9 @@ def copy_out(remote: RemoteProcess, space: AddressSpace, runs: Rows, buffer: Buf
             remote.post_each(Call.COPY, len(runs), fd, addresses, lengths, offsets)
         for mapping in space.unreadable:
             remote.post(Call.MPROTECT, mapping.start, mapping.size_bytes, mapping.protection)
-        remote.call(Call.CLOSE, fd)
+        remote.post(Call.CLOSE, fd, wants_reply=True)
+        yield remote.flush()
+        remote.result()
 
 
 def first_of(runs: Rows, size_bytes: int) -> Rows:
@@ -64,8 +71,9 @@ def through_window(
         part = pages[first : first + _WINDOW_PAGES]
         starts = run_starts(np.diff(part["address"]) == PAGE_BYTES)
         lengths = np.diff(starts, append=len(part)) * PAGE_BYTES
+        runs = np.column_stack((part["address"][starts].astype(np.int64), lengths))
         try:
-            copy_out(remote, space, np.column_stack((part["address"][starts].astype(np.int64), lengths)), window)
+            in_turns([copy_out(remote, space, runs, window)])
         except OSError as error:
             raise CannotCut(f"a process could not be read: {error}") from error
         part["source"] = np.arange(len(part))

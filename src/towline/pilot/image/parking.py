@@ -13,7 +13,7 @@ import ctypes
 import os
 import socket
 import struct
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass, field
 
 from towline.host.clock import now_s
@@ -39,13 +39,6 @@ class Parked:
     # The children of the rank parent and of each parked process, including children that have ended.
     children: dict[int, list[int]] = field(default_factory=dict)
     since_s: float = field(default_factory=now_s)  # when parking began
-
-    def family(self, tops: Iterable[int]) -> list[int]:
-        """The processes among `tops` and their descendants that are alive."""
-        tree = list(tops)
-        for pid in tree:
-            tree += self.children.get(pid, ())
-        return [pid for pid in tree if pid in self.remotes]
 
     def release(self) -> None:
         for remote in self.remotes.values():

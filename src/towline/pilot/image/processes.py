@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import itertools
 import logging
 import math
 import os
@@ -11,7 +10,7 @@ import select
 import signal
 import socket
 import stat
-from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -56,7 +55,7 @@ from towline.pilot.image.restore import Restoration, SavedNodes, page_chunks, re
 from towline.pilot.image.shared_memory import SharedMemoryNames
 from towline.pilot.image.standard_tools import is_copier
 from towline.pilot.image.suspended import Suspensions
-from towline.pilot.image.tasks import to_the_end
+from towline.pilot.image.tasks import in_turns, to_the_end
 from towline.pilot.process import layout, owner, procfs
 from towline.pilot.process.node_objects import NodeObjects
 from towline.pilot.process.pid_shares import blocks_of
@@ -79,6 +78,7 @@ _STILL_IN_BACKGROUND = (
     " wait for that. If they need its work, end the step with `wait`. If it is to run beside them, redirect both its"
     " outputs, as in `monitor >log 2>&1 &`"
 )
+_MOST_RUNS_IN_TURNS = 2000  # the orders to copy more do not fit in a socket, so sending them would hold up the others
 _MOST_FILES_NAMED = 3
 _KILL_POLL_S, _MOST_UNSURE_LOOKS = 0.002, 100
 _MAY_BE_GLIBC = re.compile(rb"/(ld-|libc[.-]|mapped/)[^/]*$")  # the last is a copy from an earlier restore
@@ -171,8 +171,6 @@ class Processes:
         cache_dir = context.data_dir if context.fence.is_up else context.cache_dir  # the latter serves all users
         self._copies = Copies(context.reader, cache_dir, context.fence)
         self._threads = ThreadPoolExecutor(_THREADS, "image")
-        # A second thread would take the interpreter's lock from the first at each system call, which slows both.
-        self._describing = ThreadPoolExecutor(1, "image")
         self._rank_parent = RankParent(
             context.run_dir, context.fence, lambda: context.break_off("the ranks' parent process was killed")
         )
@@ -557,10 +555,9 @@ class Processes:
         )
         frozen.leads_other_nodes = self._context.node == 0 and len(self._context.launch.nodes) > 1
         try:
-            if stay_parked:
-                await self._capture(ranks, files)
-            else:
-                await self._capture_to_buffers(ranks, files, frozen.buffers)
+            await self._capture(ranks, files)
+            if not stay_parked:
+                await self._fill_buffers([process for rank in ranks for process in rank.processes], frozen.buffers)
             alive = [each for rank in ranks for each in rank.ids(self._ranks[rank.rank].pids)]
             node.generations_alive, node.blocks_alive = sorted(generations_of(alive)), sorted(blocks_of(alive))
             if problem := self._ids.check():
@@ -607,18 +604,15 @@ class Processes:
         )
         return CapturedRank(rank, image, OpenFiles(entry.stdio, files, cell), [])
 
-    async def _capture(
-        self,
-        ranks: Sequence[CapturedRank],
-        files: NodeFiles,
-        then: Callable[[CapturedRank], Awaitable[None]] | None = None,
-    ) -> None:
+    async def _capture(self, ranks: Sequence[CapturedRank], files: NodeFiles) -> None:
+        """One thread does it, since a second would take the interpreter's lock from it at each system call."""
         parked = self._parked
         tops = {rank: [entry.pid] if entry.pid in parked.remotes else [] for rank, entry in self._ranks.items()}
         firsts = {entry.pid for entry in self._ranks.values()}
-        reports = {}
+        reports = {pid: Report(remote) for pid, remote in parked.remotes.items()}
+        await to_the_end(self._run(in_turns, map(Report.read, reports.values())))
         for orphan in (pid for pid in parked.children[self._rank_parent.pid] if pid not in firsts):
-            report = reports[orphan] = await self._run(Report, parked.remotes[orphan])
+            report = reports[orphan]
             if report.rank not in tops and self._context.launch.spec.batch:
                 os.kill(orphan, signal.SIGKILL)  # it has left its session and changed its title, and so was missed
                 raise CannotCut(f"{procfs.name(orphan)} has outlived its step")
@@ -631,46 +625,29 @@ class Processes:
         files.made_in_shared_memory.update(*made.values())
         mapped = MappedFiles(files, self._context.run_dir)
         node = NodeAtCut(parked, reports, {}, mapped, self._isolation, made, level)
+        pids, readers = list(parked.remotes), min(len(parked.remotes), len(os.sched_getaffinity(0)), _THREADS)
+        await to_the_end(*(self._run(node.read_ahead, pids[first::readers]) for first in range(readers)))
+        by_rank = {rank.rank: rank for rank in ranks}
+        in_cells_order = dict.fromkeys(member for rank in by_rank for member in self._context.cells.members(rank))
+        entries = [(by_rank[rank], self._ranks[rank]) for rank in in_cells_order if rank in by_rank]  # cell_memory.py
 
-        described = {rank.rank: asyncio.Event() for rank in ranks}
-        pairs = (pair for members in self._whole_cells() for pair in itertools.pairwise(members))
-        follows = {later: described[earlier] for earlier, later in pairs}  # see cell_memory.py
-
-        async def describe(rank: CapturedRank) -> None:
-            try:
-                await self._run(node.read_ahead, parked.family(tops[rank.rank]))
-                if rank.rank in follows:
-                    await follows[rank.rank].wait()
-                arguments = (rank, tops[rank.rank], self._ranks[rank.rank].pids, self._ranks[rank.rank].time, node)
-                await asyncio.wrap_future(self._describing.submit(capture_rank, *arguments))
-            finally:
-                described[rank.rank].set()
-            if then:
-                await then(rank)
+        def describe() -> None:
+            for rank, entry in entries:
+                capture_rank(rank, tops[rank.rank], entry.pids, entry.time, node)
 
         # Describing a rank may empty and refill its pipes, so it must finish before any process is released.
-        await to_the_end(*map(describe, ranks))
+        await to_the_end(self._run(describe))
         note_what_is_shared(ranks, self._context.cells)
 
-    async def _capture_to_buffers(
-        self, ranks: Sequence[CapturedRank], files: NodeFiles, buffers: dict[int, Room]
-    ) -> None:
-        """A rank whose buffers are at hand fills them while the next is being described."""
-        filled: dict[int, Room] = {}
-
-        async def fill(process: CapturedProcess, room: Room | None) -> None:
-            if room and room != filled.get(process.remote.pid):
+    async def _fill_buffers(self, processes: Sequence[CapturedProcess], buffers: dict[int, Room]) -> None:
+        buffers |= self._buffers.take({process.remote.pid: process.space.size_bytes for process in processes})
+        by_thread: dict[int, list[Iterator[None]]] = {}
+        for process in processes:
+            if room := buffers.get(pid := process.remote.pid):
                 runs = pages.first_of(process.space.runs, room.size_bytes)
-                await self._run(pages.copy_out, process.remote, process.space, runs, room.buffer)
-                filled[process.remote.pid] = room
-
-        async def fill_early(rank: CapturedRank) -> None:
-            await together(fill(p, self._buffers.at_hand(p.remote.pid, p.space.size_bytes)) for p in rank.processes)
-
-        await self._capture(ranks, files, fill_early)
-        processes = [process for rank in ranks for process in rank.processes]
-        buffers |= self._buffers.take({p.remote.pid: p.space.size_bytes for p in processes})
-        await together(fill(process, buffers.get(process.remote.pid)) for process in processes)
+                job = pages.copy_out(process.remote, process.space, runs, room.buffer)
+                by_thread.setdefault(pid if len(runs) > _MOST_RUNS_IN_TURNS else 0, []).append(job)
+        await to_the_end(*(self._run(in_turns, jobs) for jobs in by_thread.values()))
 
     def _on_read(self, frozen: FrozenImages) -> None:
         if frozen is self._frozen and self._release_when_read:
@@ -705,4 +682,3 @@ class Processes:
         self.release()
         self._buffers.close()
         self._threads.shutdown(wait=False)
-        self._describing.shutdown(wait=False)

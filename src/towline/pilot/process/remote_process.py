@@ -124,8 +124,9 @@ class RemoteProcess:
         self._posted += ops.tobytes()
 
     def flush(self) -> None:
-        posted, self._posted = self._posted, bytearray()
-        self._channel.sendall(posted)
+        if self._posted:
+            posted, self._posted = self._posted, bytearray()
+            self._channel.sendall(posted)
 
     def receive(self, size_bytes: int) -> bytes:
         self.flush()
@@ -151,8 +152,13 @@ class RemoteProcess:
         self.call(Call.GETPID)
 
     def read(self, address: int, size_bytes: int) -> bytes:
-        self.post(Call.SEND, address, size_bytes)
+        self.ask_for(address, size_bytes)
         return self.receive(size_bytes)
+
+    def ask_for(self, address: int, size_bytes: int) -> None:
+        """`receive` then gives those bytes of its memory."""
+        self.post(Call.SEND, address, size_bytes)
+        self.flush()
 
     def write(self, address: int, data: Data) -> int:
         self.post(Call.RECEIVE, address, len(data))
