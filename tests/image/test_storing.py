@@ -168,6 +168,17 @@ def test_allocating_a_buffer_keeps_what_a_copy_has_put_there():
     assert buffer.used_bytes == 40 * MB and os.pread(buffer.fd, 50 * MB, 0) == data + bytes(35 * MB)
 
 
+@pytest.mark.parametrize("is_awaited", [False, True])
+async def test_only_a_cut_that_nobody_awaits_is_held_up_for_huge_pages(job, monkeypatch, is_awaited):
+    asked = []
+    monkeypatch.setattr(buffers.Buffer, "_ask_for_huge_pages", lambda _, offset, length: asked.append(offset))
+    await job.start(sys.executable, "-c", CHANGING)
+    await job.until_printed("ready")
+    for _ in range(2):
+        await job.processes.prepare_buffers(600, is_awaited)
+    assert bool(asked) != is_awaited
+
+
 async def test_a_cut_may_be_given_up_at_any_moment(job):
     await job.start(sys.executable, "-c", ARRAYS)
     await job.until_printed("ready")

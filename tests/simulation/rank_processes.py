@@ -190,7 +190,7 @@ class RankProcesses:
     def oom_killed(self) -> bool:
         return False
 
-    async def prepare_buffers(self, within_s: float) -> None:
+    async def prepare_buffers(self, within_s: float, is_awaited: bool = False) -> None:
         pass
 
     def forget_stored(self) -> None:

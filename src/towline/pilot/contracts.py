@@ -224,7 +224,7 @@ class Ranks(Protocol):
 
     def forget_stored(self) -> None: ...
 
-    async def prepare_buffers(self, within_s: float) -> None:
+    async def prepare_buffers(self, within_s: float, is_awaited: bool = False) -> None:
         """Shortens the next `freeze` that does not stay parked."""
 
     def look_for_suspended(self) -> None:

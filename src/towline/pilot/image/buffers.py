@@ -7,6 +7,7 @@ kept from one cut to the next for as long as the node can spare them.
 import asyncio
 import contextlib
 import ctypes
+import functools
 import mmap
 import os
 import weakref
@@ -45,18 +46,19 @@ class Buffer:
     def used_bytes(self) -> int:
         return os.fstat(self.fd).st_blocks * 512
 
-    def allocate(self, size_bytes: int, until_s: float) -> None:
+    def allocate(self, size_bytes: int, until_s: float, is_awaited: bool = False) -> None:
         """Blocks. It changes no contents, so it may overlap with a copy. If time runs out, the next call goes on.
 
         A new buffer gets small pages, and a later call turns them into huge ones. A virtual machine may take seconds
-        for a gigabyte of fresh huge pages, and the ranks would have to allocate the rest in their pause.
+        for a gigabyte of fresh huge pages, and the ranks would have to allocate the rest in their pause. That pays
+        only over many cuts, so it is not done for one that `is_awaited`.
         """
         used_bytes = self.used_bytes
         with contextlib.suppress(OSError):  # the copy will meet the same trouble, and report it
             for offset in range(used_bytes, size_bytes, _ALLOCATION_BYTES):
                 if now_s() < until_s:
                     os.posix_fallocate(self.fd, offset, min(_ALLOCATION_BYTES, size_bytes - offset))
-            while self._huge_bytes + _ALLOCATION_BYTES <= used_bytes and now_s() < until_s:
+            while not is_awaited and self._huge_bytes + _ALLOCATION_BYTES <= used_bytes and now_s() < until_s:
                 self._ask_for_huge_pages(self._huge_bytes, _ALLOCATION_BYTES)
                 self._huge_bytes += _ALLOCATION_BYTES
 
@@ -91,15 +93,14 @@ class Buffers:
         self._ranks_bytes = 0
         self._watching = asyncio.create_task(self._watch_memory())
 
-    async def prepare(self, first_pids: Iterable[int], within_s: float) -> None:
+    async def prepare(self, first_pids: Iterable[int], within_s: float, is_awaited: bool) -> None:
         """Allocates buffers for these processes and their descendants, which still run, ahead of a cut."""
         sizes = {pid: own_bytes(pid) for first in first_pids for pid in family(first)}
         if sum(sizes.values()) >= _NEGLIGIBLE_BYTES:
             self.keep(rooms := self.take(sizes))
             loop, until_s = asyncio.get_running_loop(), now_s() + within_s
-            await asyncio.gather(
-                *(loop.run_in_executor(self._threads, Buffer.allocate, *room, until_s) for room in rooms.values())
-            )
+            jobs = (functools.partial(Buffer.allocate, *room, until_s, is_awaited) for room in rooms.values())
+            await asyncio.gather(*(loop.run_in_executor(self._threads, job) for job in jobs))
 
     def take(self, sizes: Mapping[int, int]) -> dict[int, Room]:
         """As much as the node can spare. All wait for the slowest, so each gets the same share of what it lacks."""

@@ -511,9 +511,9 @@ class Processes:
     def pids(self) -> Mapping[int, int]:
         return {rank: entry.pid for rank, entry in self._ranks.items() if entry.live}
 
-    async def prepare_buffers(self, within_s: float) -> None:
+    async def prepare_buffers(self, within_s: float, is_awaited: bool = False) -> None:
         if self._frozen is None:  # a cut that is being stored has the buffers, and a second set is not wanted
-            await self._buffers.prepare(self.pids().values(), within_s)
+            await self._buffers.prepare(self.pids().values(), within_s, is_awaited)
 
     async def park(self) -> None:
         def accounted_for(parked: Parked) -> bool:

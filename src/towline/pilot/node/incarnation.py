@@ -318,7 +318,7 @@ class NodeIncarnation:
                 if copy_to:
                     self._cuts.expect(self._rank_processes.resident_bytes(), copy_to, request.urgency)
                 if allocate_s:
-                    await self._rank_processes.processes.prepare_buffers(allocate_s)
+                    await self._rank_processes.processes.prepare_buffers(allocate_s, request.urgency < Urgency.PERIODIC)
                 return await self.files.flush()
             case gang.AwaitLines(lines=lines, wait_s=wait_s):
                 return await self._output.await_lines(lines, wait_s)
