@@ -419,14 +419,14 @@ async def test_what_a_rank_made_in_shared_memory_goes_with_its_incarnation(job):
 
 async def test_a_process_that_uses_amx_is_refused(job, monkeypatch):
     """Few machines have AMX, so the bit of its tiles is added to what the process reports."""
-    read_report = capture.Report.__init__
+    read_report = capture.Report.read
 
-    def with_tiles(report, remote):
-        read_report(report, remote)
+    def with_tiles(report):
+        yield from read_report(report)
         assert report.registers & 3  # the true set has arrived: x87 or SSE is in use
         report.registers |= 1 << 18
 
-    monkeypatch.setattr(capture.Report, "__init__", with_tiles)
+    monkeypatch.setattr(capture.Report, "read", with_tiles)
     await start_python(job, "")
     with pytest.raises(CannotCut, match="is using AMX"):
         await job.cut()
