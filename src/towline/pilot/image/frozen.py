@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import functools
-import itertools
 import os
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
@@ -27,7 +26,7 @@ from towline.store.api import Writer
 
 _SEGMENT_PAGES = 64 * codec.RAW_PAGES_A_CHUNK  # a larger process is encoded by several threads
 _MOST_AT_ONCE, _MOST_WINDOWS = 64, 16
-_THREADS_A_CORE, _LEAST_THREADS, _LEAST_BYTES_A_THREAD = 2, 4, 32 << 20
+_LEAST_THREADS, _LEAST_BYTES_A_THREAD = 4, 32 << 20
 _SMALL_TABLE_PAGES = 16384  # threads that work on such tables only take the interpreter's lock from each other
 _SMALL_IMAGE_BYTES = 128 << 10  # of a rank's record
 _Result = TypeVar("_Result")
@@ -117,14 +116,14 @@ class FrozenImages:
     def _add_encoders(self) -> None:
         """Ranks wait for each other, so all lose as much time as the core that encodes the most.
 
-        So each core has its threads, and where running ranks have most of the cores, they keep to it. One encodes while
-        the other waits for the disk. A small image gets fewer, since each takes fresh memory and the interpreter's lock.
+        So there is a thread for each core, and where running ranks have most of the cores, each keeps to its own.
+        A small image gets fewer, since each takes fresh memory and the interpreter's lock.
         """
         cores, size_bytes = sorted(os.sched_getaffinity(0)), sum(p.space.size_bytes for p in self._processes())
         most = _MOST_WINDOWS if self.needs_processes else _MOST_AT_ONCE
-        count = min(most, _THREADS_A_CORE * len(cores), max(_LEAST_THREADS, size_bytes // _LEAST_BYTES_A_THREAD))
+        count = min(most, max(_LEAST_THREADS, size_bytes // _LEAST_BYTES_A_THREAD))
         is_crowded = not self.needs_processes and 2 * self._ranks_cores > len(cores)
-        for core in itertools.islice(itertools.cycle(cores), count):
+        for core in cores[:count]:
             bind = functools.partial(_bind_thread, core) if is_crowded else None
             self._idle.put_nowait(_Encoder(ThreadPoolExecutor(1, "encode", bind)))
 
