@@ -42,12 +42,14 @@ class Report:
         """Comes first. A job for `in_turns`."""
         with (remote := self._remote).session():
             address = struct.unpack("q", remote.receive(8))[0]
-            yield remote.ask_for(address, layout.REPORT.size)
+            remote.ask_for(address, layout.REPORT.size)
+            yield
             self._collect, *numbers, self._hidden = layout.REPORT.unpack(remote.receive(layout.REPORT.size))
             self.rank, self.resume, self.brk, self.vdso, self.registers, self.pending, self._channel, count = numbers
             if not 0 <= count <= layout.MAX_EXCLUDED:
                 raise CannotCut("a process has overwritten the memory of Towline's library. Check it for stray writes")
-            yield remote.ask_for(address + layout.REPORT.size, count * layout.RANGE.size)
+            remote.ask_for(address + layout.REPORT.size, count * layout.RANGE.size)
+            yield
             ranges = remote.receive(count * layout.RANGE.size)
         self.excluded: list[Run] = sorted(run for run in layout.RANGE.iter_unpack(ranges) if run[0])
 

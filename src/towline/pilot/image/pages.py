@@ -35,7 +35,8 @@ def copy_out(remote: RemoteProcess, space: AddressSpace, runs: Rows, buffer: Buf
     # The buffer is a file, and writing past `ulimit -f` would kill the process.
     is_limited = 0 <= resource.prlimit(remote.pid, resource.RLIMIT_FSIZE)[0] < size_bytes
     with remote.session():
-        yield remote.post_give(buffer.fd, -1, wants_reply=True)
+        remote.post_give(buffer.fd, -1, wants_reply=True)
+        yield
         fd = remote.result()
         for mapping in space.unreadable:
             remote.post(Call.MPROTECT, mapping.start, mapping.size_bytes, mapping.protection | mmap.PROT_READ)
@@ -48,7 +49,8 @@ def copy_out(remote: RemoteProcess, space: AddressSpace, runs: Rows, buffer: Buf
         for mapping in space.unreadable:
             remote.post(Call.MPROTECT, mapping.start, mapping.size_bytes, mapping.protection)
         remote.post(Call.CLOSE, fd, wants_reply=True)
-        yield remote.flush()
+        remote.flush()
+        yield
         remote.result()
 
 
