@@ -68,6 +68,7 @@ Each file records one decision: the problem, the options that were tried with th
 - [Store often, copy seldom](scheduler-checkpoints.md)
 - [Never worse than no migration](scheduler-never-worse.md)
 - [Which pilots to ask for](scheduler-pilots.md)
+- [Planning for an ensemble's last member](planning-for-the-last-member.md)
 - [Reservations, shares and turns](scheduler-placement.md)
 - [Tails, and an honest yardstick](scheduler-tails.md)
 - [A site that grants less than its limit](short-grants.md)

@@ -105,4 +105,4 @@ An earlier build of this design, whose code was not kept, gave 155.8 h on `heavy
 - A member that leaves Petrel as its storage is lost still redoes up to 20 h.
 - Five small members make three moves with either planner, and lose 21.6 and 21.5 s (20 seeds). With preemptions they lose 51 and 49 s. One run on real processes lost
   37 s, at a load of 50, which stretched one member to a fourth move.
-- A full-size run still writes about two periodic cuts a member.
+- A full-size run still writes about two periodic cuts a member. [A later entry](planning-for-the-last-member.md) takes up this and the first point.
