@@ -133,8 +133,8 @@ def test_a_recount_that_never_ends_holds_up_no_cancel_and_a_chain_only_for_a_tim
         assert "3" not in state.tables.jobs
     else:
         scene.ask(api.Cancel(ids=[caller]))
-    scene.until(lambda: scene.status(caller).state == "completed", limit_s=30, step_s=0.5)
-    assert state.tables.specs["3"].datasets == uses and not state.tables.uploads
+    scene.until(lambda: scene.status(caller).state == "completed" and not state.tables.uploads, limit_s=30, step_s=0.5)
+    assert state.tables.specs["3"].datasets == uses
     assert (state.tables.jobs["3"].outcome == "cancelled") == (cancel != "never")
 
 
