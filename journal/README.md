@@ -45,6 +45,7 @@ Each file records one decision: the problem, the options that were tried with th
 - [Deleting old data without racing anything](store-collection.md)
 - [Copying checkpoints without hurting the job's messages](store-copies.md)
 - [What a gigabyte costs on its way to two sites](store-throughput.md)
+- [The time until a checkpoint is safe, against DMTCP](until-safe.md)
 - [Nodes that save themselves](unasked-cuts.md)
 - [Serving the urgent transfer first, with no known bandwidth](urgency.md)
 - [Noticing that a gateway's host is gone](vanished-gateways.md)
@@ -105,6 +106,7 @@ Each file records one decision: the problem, the options that were tried with th
 - [Freezing memory at a cut](freezing-memory.md)
 - [Parking that the program cannot see](invisible-parking.md)
 - [Keepers](keepers.md)
+- [A cut and a restore of many ranks](many-ranks-a-node.md)
 - [The restart markers are deleted: a job without images is cut only between steps](markers-are-deleted.md)
 - [System calls that go round the C library](raw-calls.md)
 - [When a program's own restart set is whole: declared, then checked](restart-sets.md)

@@ -22,6 +22,24 @@ is split between two, of which one used to get everything.
 
 With it the third leg runs beside the other two (`few-streams.md`). Its own share of the gain was not separated from that of the copy's repairs, which came with it.
 
+## What it costs that the ranks are not filled before the root
+
+Two moves of four ranks in `benchmarks.move`, with counters in the new node's proxy. Real processes on a loaded machine, one run each.
+
+| | The link is the limit | The write is the limit |
+|---|---|---|
+| The image; held by the proxy when the root came, MiB | 1,026; 396 | 2,051; 2,056 |
+| Fetched, MiB | 1,025 | 2,051 |
+| The peak of the proxy and the new ranks together, MiB | 1,550 | 2,630 |
+| The ranks stood still, s | 6.1 | 18.9 |
+| What filling early could have saved at most, s | 0.05, from the count until they were full | 1.25, all of the filling |
+
+No byte is fetched twice. The peak is the image and 0.5 to 0.6 GB, at both sizes: that is the bound of the pool of buffers and of the windows, and the pool is emptied once under 1 GB is free.
+For the member of 138 GB, the new ranks ran 3 s after the count, of 96 s in all.
+
+So the overlap would gain 1 to 7% of a move, and **it was not built**. It needs each node to send its ranks' mappings and the place of each chunk's pages before the root, outside any manifest,
+and a second way to restore that starts from those and is later checked against the root.
+
 ## A restore at a third site
 
 On separate machines, at an eighth of the main job's size, a node's ranks were mostly loaded in 1 to 5 s. For the five slowest restores that took 7 to 24 s, and equally long on all eight nodes.

@@ -1,0 +1,43 @@
+# The time until a checkpoint is safe, against DMTCP
+
+**Problem.** At `deaa6be6`, three processes of 512 MB on three cores were safe after 3.8 times DMTCP's time, and restored in 1.6 times. The targets are 1.25 and 1, with a pause of under half.
+**The first two are still missed.** `benchmarks.until_safe` measures them, with real processes that rewrite all their memory without a break.
+
+## Against DMTCP
+
+DMTCP 5.0, built from its commit `5163a3d1`, without compression or forking. It could be run only on a machine with three to eight runnable threads a core, in turn with `1568fb0d`, three times each.
+Medians and ranges, in seconds. The load makes these rough.
+
+| | 3 × 256 MB: Towline | DMTCP | Ratio | 3 × 16 MB: Towline | DMTCP | Ratio |
+|---|---|---|---|---|---|---|
+| Pause | 0.26 (0.15 to 0.35) | 1.63 (0.26 to 2.80) | 0.16 | 0.03 (0.02 to 0.08) | 0.19 (0.14 to 0.29) | 0.16 |
+| Until safe | 2.53 (1.86 to 4.59) | 1.69 (0.78 to 2.84) | **1.5** | 0.52 (0.22 to 0.92) | 0.22 (0.16 to 0.37) | **2.4** |
+| Saved and stopped | 1.97 (1.47 to 3.36) | 1.66 (1.33 to 1.94) | 1.2 | 0.45 (0.24 to 0.71) | 0.21 (0.17 to 0.23) | 2.1 |
+| Restore | 2.13 (2.07 to 4.95) | 0.70 (0.30 to 0.89) | **3.0** | 0.46 (0.18 to 0.54) | 0.26 (0.13 to 0.26) | **1.8** |
+
+## Against the disk
+
+On three cores of an idle virtual machine, with 3 × 512 MB and three runs each. Direct writes of those bytes take 0.6 to 1.0 s, and direct reads 0.6 to 0.8.
+The review of `deaa6be6` recorded 1.2 s for DMTCP until safe, and 0.65 for its restore, on another machine.
+
+| Each run's median, s | Until safe | Saved and stopped | Restore |
+|---|---|---|---|
+| `1f2d0dd5` | 3.94, 4.17, 3.83 | 1.47, 1.70, 1.52 | 0.99, 1.17, 0.97 |
+| **Packs are read back while later ones are written** (kept) | 3.19, 3.27, 3.38 | 1.39, 1.52, 1.40 | 1.03, 1.03, 0.97 |
+| And two encoders a core, in a later sitting (dropped) | 3.80, 3.19, 3.65 | 2.10, 1.49, 1.74 | 1.53, 1.04, 1.07 |
+| And the daemons ask the kernel for time slices of 0.3 ms (dropped) | 2.86, 3.10, 2.76 | 1.27, 1.43, 1.17 | 0.99, 0.99, 0.85 |
+
+- **Reading back early.** With one site no copy reads the cut, so its read-back began after the root, and took 1.5 s. The node now closes a pack at 64 MB, or at a tenth of the cut so far, and asks the server to hash it.
+  The cut then counts 0.1 to 0.3 s after its root. But the write itself went from about 2.0 s to 2.5, so only half of the read-back was gained. A node that sends through the servers does not do this.
+- **Huge pages.** Turning the buffers into huge pages held a job's second cut up by 1.3 to 2.0 s. Only a cut that nobody awaits does that now, and the wait is gone. The first cut still allocates the buffers for 0.7 to 1.0 s.
+- **Two encoders a core** were to let one encode while the other waits for the disk. They gained nothing.
+- **Short slices** let a daemon that wakes take a core from a rank sooner, from Linux 6.12 on. Those runs each followed a run without, on memory that the host had backed already, so the gain may not be theirs.
+  With 3 × 16 MB they gave 0.52 to 0.67 s against 0.50 to 0.57. It is two lines, `sched_setattr` in each daemon and its reset in the ranks' parent, and is worth a fair trial.
+
+## What stands in the way
+
+- **The read-back.** This disk takes as long to write and read the bytes at once as one after the other: 1.4 s with the ranks parked, which is twice a plain write. DMTCP reads nothing back.
+- **The ranks run on.** That is why the pause is short, but they then keep about half of the three cores, and the same cut takes 3.3 s in place of 1.4.
+- **A small cut** has its root after 0.2 s, and the client returns 0.2 to 0.4 s later. With the ranks parked, the two are 0.1 and 0.15 s. We take the difference for daemons that wait for a core, and did not trace it.
+- **A restore** takes 1.5 times a plain read. Each byte is hashed, decoded with its fingerprint, and copied twice, where DMTCP copies it once. That costs most where cores are short.
+  Pages that are stored raw could go from the chunk straight into the rank, which would save one copy. It was not built.
