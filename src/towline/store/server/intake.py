@@ -156,7 +156,7 @@ class Intake(Places[Body]):
         return own[1] != PASSING and not self._waits_for_disk(place) and self._pause_last(own)
 
     def _moving(self) -> list[Body]:
-        return [place for place in self._taken if place.level != PASSING and not self._is_overdue(place)]
+        return [place for place in self._taken if place.first_level != PASSING and not self._is_overdue(place)]
 
     def _pause_last(self, behind: Order) -> bool:
         """Pauses the body that is last in the order, if it is behind that one."""

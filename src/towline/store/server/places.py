@@ -36,7 +36,7 @@ class Place:
     def __init__(self, transfer: Transfer, kind: Kind) -> None:
         self.transfer, self.kind = transfer, kind
         self.given: asyncio.Future[None] | None = None  # if it had to wait
-        self.level = 0  # its urgency when it was given
+        self.first_level = 0  # its urgency when it was given
         self.began_s = 0.0
 
     async def await_turn(self, wait: Wait) -> None:
@@ -104,13 +104,13 @@ class Places(abc.ABC, Generic[P]):
 
     def _has_room(self, place: P) -> bool:
         level = self._level(place.transfer, place.kind)
-        rivals = [each for each in self._taken if each.level <= level]
+        rivals = [each for each in self._taken if each.first_level <= level]
         counted = sum(not self._is_overdue(each) for each in rivals)
         return counted < self.places and (len(self._taken) < self.most or len(rivals) < 2 * self.most // 3)
 
     def _give(self, place: P) -> None:
         self._end_wait(place)
-        self._taken[place], place.level, place.began_s = None, self._level(place.transfer, place.kind), now_s()
+        self._taken[place], place.first_level, place.began_s = None, self._level(place.transfer, place.kind), now_s()
         place.transfer.under_way += 1
         place.transfer.count(0)
         if place.given and not place.given.done():
@@ -122,7 +122,7 @@ class Places(abc.ABC, Generic[P]):
         place.transfer.count(0)
 
     def _note_moved(self, place: P, size_bytes: int) -> None:
-        if not (place.level == PASSING or place.transfer.is_small):
+        if not (place.first_level == PASSING or place.transfer.is_small):
             self._passed_bytes = max(self._passed_bytes - size_bytes, 0)
         elif any(not (transfer.is_small or kind is Kind.SMALL) for transfer, kind in self._waiting):
             self._passed_bytes = min(self._passed_bytes + size_bytes, 2 * SMALL_BYTES)
