@@ -194,6 +194,7 @@ Each file records one decision: the problem, the options that were tried with th
 - [The baseline](baseline.md)
 - [What the fixes since `1d6c495b` cost](cost-of-recording-facts.md)
 - [What removing the guesses costs](cost-of-removing-guesses.md)
+- [The waits around a start, and what an idle proxy costs](waits-around-a-start.md)
 - [Where the real ensemble loses its seconds](lost-seconds.md)
 - [Measuring again on an idle machine](measurements.md)
 - [The main job on separate machines](wide-ensemble.md)

@@ -3,7 +3,8 @@
 All figures are from real processes on separate virtual machines, one run each, with default settings. The machines' traffic passes tunnels, their speeds
 differ by over two times, and up to a third of a machine's processor time can be stolen. `docs/performance/ensemble.md` describes the workload and the commands.
 
-**How the limit is counted.** It is the member's work, 10 s to start 1,024 ranks on 8 cores, 3 s for each of two moves, and one wait for a successor: about 1.07 times the work.
+**How the limit is counted.** It is the member's work, 10 s to start 1,024 ranks on 8 cores, 3 s for each of two moves, and one wait of 15 s for a successor: about 1.07 times the work.
+The rig lists that successor another 15 s later, so with its default the limit is about 1.10.
 The copies that the moves need would keep the links busy for under a tenth of the time. For one heavy member it is the time of plain TCP on all three legs of the move at once.
 
 ## At `deaa6be6`
@@ -101,8 +102,8 @@ waited 21 to 38 s for slots, and lost 16 to 28 s to slow steps. No copy stalled 
 
 **What stands in the way of 1.12.** The stores are no longer the limit at these sizes, since the hosts are over 80% idle and a member loses 7 to 15 s to saving. What remains is:
 
-- **The wait for a successor is 30 s, and not the 15 that the limit counts.** The rig lists a pilot only 15 s after it has begun, and the agent offers none before that. The review's rig does the same, so it was kept for the comparison.
-  In the storm that left up to 20 of 65 members without slots. Offering a pilot as soon as its proxies have joined is the next thing to try.
+- **The wait for a successor is 30 s, of which 15 are the rig's own.** It lists a pilot only 15 s after it has begun, and nothing else tells the agent of its pilots' size and deadline. In the storm that left up to 20 of 65 members without slots.
+  [A pilot that the agent has asked for has no such wait](waits-around-a-start.md#the-successor). The review's rig does the same, so it is kept for the comparison.
 - **The first step comes after 16 s,** of which 5 to 7 are the submission and about 10 the start of 1,024 ranks on 8 cores.
 - **Slow computers.** Nothing moves a member off a machine that is a tenth slower.
 
