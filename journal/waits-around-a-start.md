@@ -30,10 +30,10 @@ Two calls to the coordinator take 0.15 s, the upload 0.3 to 0.8 s, and the secon
 | Read the job's commands once for a member, and add the standard commands as one set | Kept. It is too small to tell from the noise. |
 | Upload the software while the survey runs | Not built. It could hide about 0.45 s. But the survey would race with the submission's own cache files, and its limits are in seconds, so equal submissions would differ by chance. |
 | One archive for the proxy's imports | Not built. It makes 4,568 `stat` and 908 `open` calls, which take under 5% of its 0.6 core-s on a local disk. On a shared file system they would matter, and there was none to measure. |
-| Make the ranks start sooner | Not tried. A rank takes about 23 ms until it has made two steps, spread over the loader, page faults, `MPI_Init` and spinning. The proxy, the ranks' parent and the router add 1 core-s for 64. |
+| Make the ranks start sooner | Not tried. A rank takes about 36 ms until it has made two steps, spread over the loader, page faults, `MPI_Init` and spinning. The proxy, the ranks' parent and the router add 1 core-s for 64. |
 
 **Five small members** (`benchmarks/ensemble.py --sleep`, one run at a load of 80, which spoils its figure of lost time). In all 18 moves the job was placed within 0.01 s of its cut's counting, and ran 0.06 to 0.24 s later.
-So the control path of a move has nothing left to remove. A member stood still for 4.1 to 5.3 s in 15 of them, where the link needs 4.5. Three moves and the start already take over 17 s, so that target needs two moves.
+So the control path of a move has nothing left to remove. In 15 of them, 4.2 to 5.2 s passed from the stop until it ran again, and the write before that took about 0.9 s. The link needs 4.5 in all. Three moves and the start already take over 17 s, so that target needs two moves.
 
 ## An idle proxy
 
