@@ -21,7 +21,7 @@ from pathlib import Path
 
 from towline.client import Client
 
-CUTS, REST_S = 5, 2
+CUTS, REST_S = 5, 3  # a job takes a cut for its user at most every 2.5 s
 SOURCE = Path(__file__).with_name("programs") / "pace.c"
 
 
