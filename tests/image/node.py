@@ -21,7 +21,7 @@ from towline.pilot.run_directory import RunPath
 from towline.protocol.base import Incarnation
 from towline.protocol.jobs import JobSpec, Program
 from towline.protocol.levels import LEVEL
-from towline.protocol.orders import Launch
+from towline.protocol.orders import Assignment, Launch
 
 PROGRAMS = Path(__file__).with_name("programs")
 
@@ -77,7 +77,7 @@ class Job:
             incarnation=Incarnation(self.id, self.epoch),
             user="",
             spec=self.spec,
-            nodes=[None] * self.nodes,
+            nodes=[Assignment(pilot="", node=0, endpoint=None, held=[0])] * self.nodes,
             input_sites=[],
             cpu_flags=self.cpu_flags,
         )
