@@ -5,20 +5,24 @@
 
 ## Against DMTCP
 
-DMTCP 5.0, built from its commit `5163a3d1`, without compression or forking. It could be run only on a machine with three to eight runnable threads a core, in turn with `1568fb0d`, three times each.
-Medians and ranges, in seconds. The load makes these rough.
+DMTCP 5.0, built from its commit `5163a3d1`, without compression or forking. It could be run only on a machine with three to eight runnable threads a core, in turn with `1568fb0d`.
+**The load makes these rough.** Medians and ranges, in seconds, of three runs, or two with 512 MB. A run has five cuts and one restore.
 
-| | 3 × 256 MB: Towline | DMTCP | Ratio | 3 × 16 MB: Towline | DMTCP | Ratio |
-|---|---|---|---|---|---|---|
-| Pause | 0.26 (0.15 to 0.35) | 1.63 (0.26 to 2.80) | 0.16 | 0.03 (0.02 to 0.08) | 0.19 (0.14 to 0.29) | 0.16 |
-| Until safe | 2.53 (1.86 to 4.59) | 1.69 (0.78 to 2.84) | **1.5** | 0.52 (0.22 to 0.92) | 0.22 (0.16 to 0.37) | **2.4** |
-| Saved and stopped | 1.97 (1.47 to 3.36) | 1.66 (1.33 to 1.94) | 1.2 | 0.45 (0.24 to 0.71) | 0.21 (0.17 to 0.23) | 2.1 |
-| Restore | 2.13 (2.07 to 4.95) | 0.70 (0.30 to 0.89) | **3.0** | 0.46 (0.18 to 0.54) | 0.26 (0.13 to 0.26) | **1.8** |
+| Three processes of | | Pause | Until safe | Saved and stopped | Restore |
+|---|---|---|---|---|---|
+| 512 MB | Towline | 0.24 (0.15 to 0.38) | 2.95 (2.29 to 4.95) | 3.68 (1.98 to 5.39) | 4.57 (3.30 to 5.85) |
+| | DMTCP | 2.74 (0.86 to 5.89) | 3.16 (1.73 to 5.91) | 3.75 (1.85 to 5.66) | 1.03 (0.69 to 1.38) |
+| 256 MB | Towline | 0.26 (0.15 to 0.35) | 2.53 (1.86 to 4.59) | 1.97 (1.47 to 3.36) | 2.13 (2.07 to 4.95) |
+| | DMTCP | 1.63 (0.26 to 2.80) | 1.69 (0.78 to 2.84) | 1.66 (1.33 to 1.94) | 0.70 (0.30 to 0.89) |
+| 16 MB | Towline | 0.04 (0.02 to 0.16) | 0.50 (0.25 to 0.83) | 0.28 (0.28 to 0.84) | 0.79 (0.29 to 0.87) |
+| | DMTCP | 0.33 (0.11 to 0.76) | 0.38 (0.20 to 1.23) | 0.86 (0.28 to 1.16) | 0.41 (0.19 to 0.45) |
+
+The load slows DMTCP's write more than Towline's, which has more threads, so the 0.9 times with 512 MB does not show that the target is met. It slows Towline's restore far more than DMTCP's.
 
 ## Against the disk
 
 On three cores of an idle virtual machine, with 3 × 512 MB and three runs each. Direct writes of those bytes take 0.6 to 1.0 s, and direct reads 0.6 to 0.8.
-The review of `deaa6be6` recorded 1.2 s for DMTCP until safe, and 0.65 for its restore, on another machine.
+The review of `deaa6be6` recorded 1.2 s for DMTCP until safe, and 0.65 for its restore, on another machine. Against those, the kept row is 2.7 and 1.6 times.
 
 | Each run's median, s | Until safe | Saved and stopped | Restore |
 |---|---|---|---|
@@ -38,6 +42,8 @@ The review of `deaa6be6` recorded 1.2 s for DMTCP until safe, and 0.65 for its r
 
 - **The read-back.** This disk takes as long to write and read the bytes at once as one after the other: 1.4 s with the ranks parked, which is twice a plain write. DMTCP reads nothing back.
 - **The ranks run on.** That is why the pause is short, but they then keep about half of the three cores, and the same cut takes 3.3 s in place of 1.4.
-- **A small cut** has its root after 0.2 s, and the client returns 0.2 to 0.4 s later. With the ranks parked, the two are 0.1 and 0.15 s. We take the difference for daemons that wait for a core, and did not trace it.
+- **A small cut** had its root after 0.2 s, and the client returned 0.2 to 0.4 s later. We took that for daemons that wait for a core. But a job takes a cut for its user at most every 2.5 s,
+  and the benchmark rested for only 2. It now rests for 3, as in the first table's rows of 16 and 512 MB. An earlier run with 16 MB gave 0.52 s against DMTCP's 0.22.
+  The limit is there for cuts that fail, and could be lifted once one has counted. That was not done.
 - **A restore** takes 1.5 times a plain read. Each byte is hashed, decoded with its fingerprint, and copied twice, where DMTCP copies it once. That costs most where cores are short.
   Pages that are stored raw could go from the chunk straight into the rank, which would save one copy. It was not built.
