@@ -38,7 +38,7 @@ def play(home, directory, seed, user_count, hasty_count, heavy_count, steering_c
     shapes = draw_shapes(seed, widths=(2, 3, 5, site_slots - 1, site_slots + 2))
     shapes += [Shape(3, seed, steps=300, ballast_kb=16384, checkpoint_every="10s")]
     shapes += steered_shapes(seed) if steering_count else []
-    for shape in (*shapes, *coupled_shapes(seed), _HASTY, _HEAVY):
+    for shape in {each.name: each for each in (*shapes, *coupled_shapes(seed), _HASTY, _HEAVY)}.values():
         workload.record_stock_run(shape)
     with contextlib.closing(Users(home, recorder, workload, lambda: look_from_afar(layout, pulse))) as users:
         load = Load(users, seed, shapes, user_count)
