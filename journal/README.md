@@ -42,6 +42,7 @@ Each file records one decision: the problem, the options that were tried with th
 - [A checkpoint that reuses a damaged chunk](reused-chunks.md)
 - [Room for outputs and repairs](room-for-outputs-and-repairs.md)
 - [What a small job and a removal cost a store](small-store-requests.md)
+- [Cutting the power under the new path of copies](power-cuts.md)
 - [Deleting old data without racing anything](store-collection.md)
 - [Copying checkpoints without hurting the job's messages](store-copies.md)
 - [What a gigabyte costs on its way to two sites](store-throughput.md)

@@ -126,3 +126,6 @@ waited 21 to 38 s for slots, and lost 16 to 28 s to slow steps. No copy stalled 
   Two old nodes, with nearly half of their processor time stolen, sent 165 MB/s each and made the whole tail.
 - In the second, whose result was right, **the copy was the limit, at half of the link.** The target's hosts used 1.3 to 1.8 of their 4 cores while they took the copy, read it back and served the new nodes.
   The cause was not found. The guesses are that one Python process a host cannot do all three at once, or that a few hosts with stolen time held the dealer's fetches. The two runs had different machines, so they do not separate these.
+
+**The next question.** The dealer's fetches now grow under a backlog, a message's chunks travel in one frame, and each server logs where its time goes. Does the copy still fall to half of the link
+when the target's hosts also serve the new nodes, and if so, for what do they wait?
