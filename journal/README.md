@@ -17,6 +17,7 @@ Each file records one decision: the problem, the options that were tried with th
 - [A node uses few servers, and each takes blocks as it is free](few-streams.md)
 - [Dealing a copy out to a site's hosts](dealing-copies.md)
 - [One line of transfers for each site](one-line-of-transfers.md)
+- [A server reads bodies in the order of the line](intake.md)
 - [The planner orders, and no longer rations](ordering-planner.md)
 - [A move as one stream](early-launches.md)
 - [Deleting needs proof](deleting-needs-proof.md)

@@ -89,7 +89,7 @@ since its servers began with no history.
 
 All of the last four were wrong guesses, and none was kept. The first run with three servers had a shorter calm, and lacked the change to repeats.
 With small requests, two places carried 5 MB/s of the 18, and each doubling did raise the rate, until 16 places served all six cuts together. The likely reason is that a request
-keeps its place until its commit, which took long on this busy disk, so the card stood idle. The next thing to try is to free the place once the body has arrived.
+keeps its place until its commit, which took long on this busy disk, so the card stood idle. That guess was wrong too: [intake.md](intake.md) has the causes, and what replaced this window.
 
 ## A shared file system
 

@@ -11,7 +11,7 @@ A disk is faster than a link, so it soon had read nearly everything.
 | The source asks the other site whether its copy has ended | It cannot tell a copy that has yet to begin from one that never will. Only the coordinator knows. Not built. |
 | **The coordinator names the sites that are fetching, and asks again when they have ended** | Chosen. |
 
-The source asks those sites what they have, hashes that at once, and leaves the rest to the copy with no time limit. It answers when the copy has read the last chunk, so nothing is added to a move.
+The source asks those sites what they have, hashes that at once, and leaves the rest to the copy with no time limit, which later became two minutes without a read. It answers when the copy has read the last chunk, so nothing is added to a move.
 If the copy fails or is called off, the coordinator repeats its request without the sites.
 
 **Result.** Under 1.05 reads at 12, 60 and 250 MB/s and with no limit (`tests/store/test_bytes_read.py`). With the sites left out of the request, the same test counts 2.00.
