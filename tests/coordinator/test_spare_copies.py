@@ -7,9 +7,9 @@ from towline.protocol import api
 
 
 @pytest.fixture
-def scene():
+def scene(request):
     """Its inputs are at three sites."""
-    scene = Scene("abc", compute="b")
+    scene = Scene("abc", compute="b", seed=getattr(request, "param", 1))
     scene.submit(steps=10_000)
     scene.inputs = scene.users[0].specs[0].inputs
     scene.first = scene.checker.holders()[scene.inputs]
@@ -36,6 +36,7 @@ def test_a_full_site_gives_up_its_copy_once_two_others_are_whole(scene, is_damag
     assert whole_at(scene) == set(scene.first)
 
 
+@pytest.mark.parametrize("scene", range(1, 9), indirect=True)  # which decides the order of the sites' checks
 def test_of_three_full_sites_only_one_gives_up_its_copy(scene):
     for site in "abc":
         scene.faults.strike("storage_full", site, 200)

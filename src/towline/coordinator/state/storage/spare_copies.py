@@ -47,7 +47,12 @@ class SpareCopies:
         """It has room enough."""
         self._began_s.pop(site, None)
         for copying in self._checks.pop(site, {}).values():
-            self._replication.end(copying)
+            self._end(copying)
+
+    def _end(self, check: Copying) -> None:
+        """It has kept the root at each site that it asked, also at one that has given its copy up meanwhile."""
+        self._replication.end(check)
+        self._context.garbage_marks += not set(check.sources) <= set(self._replication.holders(check.root))
 
     @property
     def _needed(self) -> int:
@@ -60,8 +65,8 @@ class SpareCopies:
         return [each for each in holders if each != site] if is_spare else []
 
     def _settle(self, site: str, check: Copying) -> bool:
-        context, replication, root = self._context, self._replication, check.root
-        replication.end(check)
+        context, root = self._context, check.root
+        self._end(check)
         others = self._other_holders(root, site)
         if len(set(check.done).intersection(others)) < self._needed:
             return False
