@@ -53,13 +53,61 @@ A time-out of `pytest-timeout` is an exception, which a task can swallow, and py
 With the seed fixed, 380 tests of the simulation were run twice: in opposite orders, and with different allocators. Each ended at the same step and time, and with the same state of its generator.
 Any change to the product still draws new timings, so a simulation can fail after a change that has nothing to do with it. But it then fails in every run.
 
+## Stalls at random
+
+Two later checks were still refused for one or two tests in 8,000. Load alone found few more, since it slows all processes alike. So each daemon and each test's own process was held by ptrace
+for 0.03 to 1.2 s at random, and some of them for half of the time over several seconds. `tests/support/stalls.py` does that. All runs were on 14 cores of a shared machine, at a load of 70 to 160.
+
+| Run | Tests | Failed |
+|---|---|---|
+| All but the simulation's tier, with the tests' own processes seldom held | 7,770 | 3 |
+| Images, fabric, files, connections and stores, with those held as often as daemons | 2,435 | 3 |
+| Half of all tests, on a later commit | 4,400 | 1, a simulation that a later commit mended |
+| All that take up to 6 s, on a still later one | 7,100 | 6, none by chance: new commits had broken them |
+| Campaigns, under load alone | 29 | 2. For one, the libraries had been rebuilt under it. |
+
+| Test | Cause | Change |
+|---|---|---|
+| The delivering campaign | **The product's.** [A delivery that a cancel had given up was never cleared up.](bugs/cancelled-delivery-is-never-cleared-up.md) | It is cleared up. |
+| `store/test_slow_gateway.py` | **The product's.** A source that paused for a second used up all three guesses, or a request's three tries. The copy then sat on a stuck connection until the link's silence. | Such a fetch is ended after 4 s, then 8, and so on. With stalls, 9 of 24 runs hung before and 0 of 16 after. |
+| `network/test_carrier.py` | **The product's.** A router that took more than a second to end was killed, and not reaped. | It is reaped. |
+| `image/test_moves.py`, and two like it | A script of one second ended after one move, and eight were required. | It waits for each move. |
+| `store/test_carrying.py`, twice | The node fetched nothing. By reading, a store that is silent for 1.5 s stops being the dealer, and the next does not know what nodes await. The copy is whole all the same. | None. |
+| The ocean example | Its routers were held for half of the time, for minutes, and 1,500 steps did not fit into 280 s. | None. A process is now unlucky for only 4 s at a time. |
+| The fake queue, by reading | Process ids come round within a minute where `pid_max` is 32,768. It could show a dead job again, and kill another test's daemon. | It also compares start times. |
+| `net/test_watchdog.py`, by reading | Gateways inside a test leave their pumps behind, up to 1,300 descriptors, and `select` refuses those above 1,023. | `poll` |
+| `coordinator/test_spare_copies.py`, 3 of 8 seeds | **The product's.** One full site's check kept a copy at another, which had just given it up and collected in vain. Nothing made that one collect again. An unrelated change drew such timings. | The check's end asks for a collection. The test has eight seeds. |
+
+What was looked for and not found:
+
+- **Limits that nearly ran out.** Calls of `wait_until`, `Client.wait`, `asyncio.wait_for` and `subprocess` were measured through the first run. No wait that ended well used more than half of its limit, so the hundreds of plain limits were left as they are.
+- **State that one module leaves to the next.** Each worker's environment, directory, signals, limits and children were compared after each module. Only descriptors, idle threads and a few unreaped children stayed.
+- **Tracebacks in the logs of passing tests.** All were of proxies that were interrupted as they started.
+
+A full collection of garbage stalled a worker for 0.3 s, since it looked at all 8,000 tests. Those are now frozen.
+
+## Where the processors' time goes
+
+Processes were sampled through the first run with stalls, so the shortest are missed. They used 26,000 processor-seconds.
+
+| Share | Of |
+|---|---|
+| 24% | Stores and gateways, 5,300 of them. A lab of three sites opens 128 streams between its stores as it starts, and their handshakes take about 5 s, as long as its imports. |
+| 15% | The tests' own processes |
+| 14% | Proxies |
+| 12% | The `towline` command |
+| 11% | The ten cases of `upgrade/test_from_release.py`, with all their processes |
+
+Fewer streams or cases would test less, so neither was cut. Set-up took 2 minutes on a fresh machine, of which pip took 70 s. Its packages are now compiled on all cores, which is at most 25 s less and was not timed on an idle machine.
+
 ## How many workers
 
 With 24 workers on 32 cores, the suite alone kept the processors over 90% busy, at a load of 50 to 100. A lab's leases are short, so that is the state in which chance failures come.
-The default is therefore 18, which gives up the aim of 20 minutes for steadiness. The suite needs less work, and not more workers, to get there.
+The default is therefore 18. To be quicker, the suite needs less work and not more workers.
 
 ## How long it takes
 
 With 24 workers, the 7,992 tests took 21 min 21 s on a virtual machine of 32 cores, without set-up. That is one run. Its host took away up to half of the processors' time, and single tests ran beside it.
 Of its 15 failures, none was a limit that had run out. The aim of 20 minutes is not shown, and neither are three passes in a row.
+With 18 workers, a later check took 15 min 38 s and about 4 minutes of set-up, and two of its tests failed.
 The costs were recorded in the overloaded run and halved, so they give only the order. The longest tests were not trimmed, and stock's answers other than Slurm's are not kept.
