@@ -41,6 +41,7 @@ class _Sample:
     pace: float  # all the job's exchanges, each second
     shares: Sequence[float]  # of its time, that each node computes
     span_s: float = 0.0
+    usual_costs: Sequence[float] = ()  # if it is a mean: what each node has cost in all but one of the measurements
 
     def costs_on(self, nodes: Sequence[Assignment]) -> list[float]:
         """What these nodes would cost, with the ranks that they have."""
@@ -73,7 +74,8 @@ class _History:
         if len(paces) < MEASUREMENTS or max(paces) > STEADY * min(paces):
             return None
         shares = map(statistics.fmean, zip(*(each.shares for each in self.recent), strict=True))
-        return _Sample(self.recent[-1].nodes, statistics.fmean(paces), list(shares))
+        costs = map(statistics.median_low, zip(*(each.costs_on(each.nodes) for each in self.recent), strict=True))
+        return _Sample(self.recent[-1].nodes, statistics.fmean(paces), list(shares), usual_costs=list(costs))
 
     @property
     def proven(self) -> _Sample | None:
@@ -101,7 +103,8 @@ def _rise(cost: float, before: float, longer_by: float) -> float:
 
 def _laggards(present: _Sample, reference: _Sample) -> set[int]:
     """The nodes whose higher cost explains why the job has less pace than the reference."""
-    costs = zip(present.costs_on(present.nodes), reference.costs_on(present.nodes), strict=True)
+    befores = reference.costs_on(present.nodes)
+    costs = zip(present.costs_on(present.nodes), befores, strict=True)
     longer_by = 1 / present.pace - 1 / reference.pace
     rises = {node: _rise(cost, before, longer_by) for node, (cost, before) in enumerate(costs) if cost and before}
     if len(rises) < 2 or reference.pace < ALIKE * present.pace:
@@ -109,7 +112,8 @@ def _laggards(present: _Sample, reference: _Sample) -> set[int]:
     usual_rise = statistics.median_low(rises.values())
     usual_share = statistics.median_low(present.shares[node] for node in rises)
     risen = (node for node, rise in rises.items() if rise >= SLOWER * max(usual_rise, 1.0))
-    waited_for = {node for node in risen if present.shares[node] > ALIKE * usual_share}
+    lasting = (node for node in risen if present.usual_costs[node] >= SLOWER * befores[node])  # not a burst of output
+    waited_for = {node for node in lasting if present.shares[node] > ALIKE * usual_share}
     sets_pace = max(rises, key=present.shares.__getitem__) in waited_for
     return waited_for if sets_pace and _are_alike(usual_rise, 1.0) else set()
 
