@@ -27,3 +27,9 @@ Each return began the wait afresh, so with outages of 70 s in every 78 a job sto
 
 One outage adds at most two thirds of `patience_s`. Otherwise a blip after one long outage would restart every job at once. The sum wears off at a third of real time, so a site that is away for less than a quarter of the time never flaps.
 Closing such a site altogether lost by reasoning: where nothing else has room, a third of a site is better than none.
+
+## Two false alarms that other seeds showed
+
+One dear step of output in four measurements raised a node's mean cost by 1.6 times. It must now also be that dear in three of the four. Taking the median in place of the mean
+lost: two other cases of a program's own imbalance were then moved, in one seed each. And a sibling cleared a node only if it cost about the same, so one noisy measurement that was dearer still
+cleared nothing. Now any sibling that costs no less does.

@@ -3,7 +3,7 @@
 A node's *cost* is the time that it computes for each exchange of the job. A node is slow if, steadily for several
 measurements, the job has less pace and the node a higher cost than in a *reference*, while the other nodes cost the
 same as there. That last condition shows that both are of the same phase of the program. A reference is a measurement
-of the job's own past, or a sibling's present at the same sites. A sibling whose ranks cost as much clears the node.
+of the job's own past, or a sibling's present at the same sites. A sibling whose ranks cost no less clears the node.
 
 A job on one node has no others to go by, so several siblings must agree with each other, or one with the job's past.
 
@@ -172,7 +172,7 @@ class SlowNodes:
         history.witnesses = proven[:MOST_SIBLINGS] or history.witnesses
         for sibling in proven or history.witnesses:
             theirs = sibling.costs_on(present.nodes)
-            slow = {node for node in slow if not _are_alike(costs[node], theirs[node])}
+            slow = {node for node in slow if costs[node] > ALIKE * theirs[node]}
         return slow
 
     def _of_siblings(self, job: Job, present: _Sample, pick: Callable[[_History], _Sample | None]) -> Iterator[_Sample]:
