@@ -30,6 +30,7 @@ Each file records one decision: the problem, the options that were tried with th
 - [When a server is away with the only copy of a cut](cuts-out-of-reach.md)
 - [Taking the store hosts off a move's path](data-path.md)
 - [A drained job is stopped only once its cut counts](drains.md)
+- [What limits a store host](what-limits-a-host.md)
 - [Reads, datasets and destinations that hang](hung-reads-and-site-files.md)
 - [A store server that answers, but whose disk is hung](hung-stores.md)
 - [Whose list of store servers decides that data is lost](lists-of-servers.md)
