@@ -105,7 +105,7 @@ waited 21 to 38 s for slots, and lost 16 to 28 s to slow steps. No copy stalled 
 - **The wait for a successor is 30 s, of which 15 are the rig's own.** It lists a pilot only 15 s after it has begun, and nothing else tells the agent of its pilots' size and deadline. In the storm that left up to 20 of 65 members without slots.
   [A pilot that the agent has asked for has no such wait](waits-around-a-start.md#the-successor). The review's rig does the same, so it is kept for the comparison.
 - **The first step comes after 16 s,** of which 5 to 7 are the submission and about 10 the start of 1,024 ranks on 8 cores.
-- **Slow computers.** Nothing moves a member off a machine that is a tenth slower.
+- **Slow computers.** Nothing moved a member off a machine that was a tenth slower. [That has since been built](planning-for-the-last-member.md), and not run on separate machines.
 
 ### One member of its real weight
 
@@ -129,3 +129,24 @@ waited 21 to 38 s for slots, and lost 16 to 28 s to slow steps. No copy stalled 
 
 **The next question.** The dealer's fetches now grow under a backlog, a message's chunks travel in one frame, and each server logs where its time goes. Does the copy still fall to half of the link
 when the target's hosts also serve the new nodes, and if so, for what do they wait?
+
+| | At `631aa38e`, one run, with the drain after 35 s |
+|---|---|
+| From the drain until it runs again | **88.8 s** |
+| Plain TCP on the three legs, GB/s | 4.5, 3.5, 3.5 |
+| Its time for 138 GB; the move over it | 40 s; **2.2** |
+| The write ends | 56 s |
+| It counts | **59.5 s, or 1.49 times plain TCP.** That is 3 s after the last write, where it was 44. |
+| The new nodes are ready: half, 90%, last | 65, 76, 89 s |
+| Each new node received | 17.26 GB, so nothing came twice |
+| Store hosts: busy; disk; idle; stolen, over the whole run | 24; 2; 69; 4% |
+| The same until it counts | 1.4 to 2.7 of their 4 cores busy, and up to 1.5 stolen. The tunnels took nearly as much as the stores. |
+| Stores' and gateways' core-s/GB | 10.8, against 8.6 in the run before. The machines were others. |
+| The result | Right |
+
+**The copy is no longer the limit:** it kept pace with the write, at 2.4 GB/s, with fetches of 15 to 20 MB and no server's event loop over 0.42 of a core. It now slows the write, which took 48 s before.
+
+**The last 24 s were one new node's.** Five nodes were ready 5 to 6 s after the count. The other three had up to 4 of their 8 cores stolen, and read at 160 to 240 MB/s where the rest read at 300.
+The slowest stayed at that rate when the hosts had fallen idle. On every node the rate followed the busy cores, at about 100 MB/s for each, and no node kept many more than three busy while it read ahead.
+So what stands in the way is a node's own reading: about 10 core-s/GB with its tunnel, on too few cores at once. Without that tail the move would have taken 1.65 times plain TCP.
+The next things to try are more reading threads on a node, and leaving out a node whose reading falls behind while there is a spare. The plain TCP does not say what that one node could have received.
