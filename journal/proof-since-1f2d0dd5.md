@@ -37,8 +37,8 @@ A storm of six cuts through three slow servers saved three at `b09f4d5a`, in one
 | A cut read back while it is written | A hash from before the write is trusted | It only asks early for the same check. |
 | A cut that is buffered in part | Memory of two instants | No process of the node is released until all that is not buffered has been read. Seed 8122. |
 | Regions and pages listed in C | A page or a guard is missed | The bits and the cases are those of the Python that it replaced. Read only, besides the campaigns' checksums. |
-| Rows of a shared file in one change | Its bounds are taken for bytes written | Each user of a write's range was read. The one that keeps the bounds only fetches too much. |
-| A pilot outlives a node | Two incarnations at once | Only a proxy's proven end or the lapse of its lease frees a job, as before. Five nodes were lost alone in 8121 and 8122, all by a kill. |
+| Rows of a shared file in one change | Its bounds are taken for bytes written | Each user of a write's range was read. The one that keeps the bounds only fetches too much. Two jobs of two nodes wrote changing rows of a file, with a cut each second, and each lost its pilot seven times. Every byte was right. |
+| A pilot outlives a node | Two incarnations at once | Only a proxy's proven end or the lapse of its lease frees a job, as before. Five nodes were lost alone in 8121 and 8122, all by a kill. In another trial one proxy of three was stopped, and the agent was restarted once the node was lost. The proxy ended when it woke, and only its job restarted. |
 | A delivery that is given up | The output goes with it | With the destination killed, the fetched output was that of a plain run. |
 
 ## "No site has a whole copy" during a delivery
@@ -62,8 +62,5 @@ With a checkpoint each second, a file rewritten twice a second, and the destinat
 
 ## What this check has not tried
 
-- A node that is lost for its silence, on real processes. Proxies were stopped for up to 14 s, but none was seen to be lost alone.
-- A coordinator of an earlier release beside an agent that loses a node.
-- Rows of a shared file under faults. The campaigns' programs were not written to make them.
 - Stores on S3 under faults, a real parallel file system, packet loss, and more than four servers a site.
 - Power loss, which takes separate machines and was tried apart from this check.
