@@ -35,10 +35,28 @@ Two moves of four ranks in `benchmarks.move`, with counters in the new node's pr
 | What filling early could have saved at most, s | 0.05, from the count until they were full | 1.25, all of the filling |
 
 No byte is fetched twice. The peak is the image and 0.5 to 0.6 GB, at both sizes: that is the bound of the pool of buffers and of the windows, and the pool is emptied once under 1 GB is free.
-For the member of 138 GB, the new ranks ran 3 s after the count, of 96 s in all.
+For the member of 138 GB, the new ranks once ran 3 s after the count, of 96 s in all. The next section has a later run.
 
-So the overlap would gain 1 to 7% of a move, and **it was not built**. It needs each node to send its ranks' mappings and the place of each chunk's pages before the root, outside any manifest,
+So the overlap would gain at most 1 to 8% of a move, and **it was not built**. It needs each node to send its ranks' mappings and the place of each chunk's pages before the root, outside any manifest,
 and a second way to restore that starts from those and is later checked against the root.
+
+## Why the member of 138 GB ran 29 s after it counted
+
+In a later run on separate machines its cut had its root after 56 s and counted after 59.5, but the ranks ran only after 88.8. Each of the eight new nodes needed 17.3 GB, and had 8 cores.
+The figures are from their logs, and from samples of their cards and processors every 5 s.
+
+| New nodes | Cores stolen during the copy | Received, MB/s | GB at the root; after it | Ready at, s |
+|---|---|---|---|---|
+| Five | 0 to 1.8 | About 300, the copy's pace | 14.6 to 16.3; 1.0 to 2.7 | 64 to 66 |
+| Two | Up to 3.7 | About 240 | 13.0; 4.2 to 4.3 | 69, 71 |
+| One | 2.6 to 4.2 throughout | About 200 | 10.7; 6.6 | **88.7** |
+
+- **The tail is one slow machine.** It received for the whole 88 s, at much the same rate before the root and after it, and while the hosts were busy and idle. After the count its proxy used 0.9 of a core,
+  and three cores were stolen. So we take its own end of the tunnel for the limit. That is not proved, since plain TCP is timed only by sender.
+- **No byte came twice.** Each node received 17.3 GB.
+- **Filling early would not have shortened this move,** since that node still lacked its bytes. On the five quick nodes filling took 6 to 8 s, or about 2.5 GB/s, and ended 5 to 6 s after the count.
+  So with even machines the overlap would save about 5 s of 65.
+- What would help here is to place fewer ranks on a node that receives slowly, or to replace it while the early launch waits. Neither is built.
 
 ## A restore at a third site
 
