@@ -80,8 +80,8 @@ Both `deaa6be6` and `1f2d0dd5` were given every script with `#SBATCH` or `#PBS` 
 | `submit --dry-run` of 363 scripts, on one machine and with whole nodes of 128 cores | Both releases accept the same 261. They refuse the same 102, which the missing neighbours may explain, so those show nothing. Only whole-node scripts change their size. |
 | 16 of the table's scripts, run with a stub model and a `module` that does nothing | The same exit status and ranks under both. 15 ran, and `job_mpi.pbs` needs more slots than the machine has. |
 
-ECCO's three scripts were not tried again. Of real models, only those in the test suite were: NWChem and LAMMPS. The 183 cases of earlier bugs in scripts, chains,
-clients, files, delivery and stuck jobs were also run. 182 were right. The task farm goes by the clock, and could not be judged on a busy machine.
+ECCO's three scripts were not tried again. Of real models, only those in the test suite were: NWChem and LAMMPS. The 226 cases of earlier bugs were also run once each,
+on `1f2d0dd5` or a little later. 224 were right. That of psm3 lacked its library, and the task farm goes by the clock, so a busy machine could not judge it.
 
 ## Left open
 
