@@ -3,6 +3,23 @@
 A node's proxy is one Python thread. It took part in every reread, every lock, every import and every other node's write.
 Each change below was built and tried alone, and touches another kind of traffic.
 
+Real processes in the lab, `1f2d0dd5` and `4c4e1ad9` in turn, three runs each. The machine had 32 cores and ran nothing else, but three of these labs ran at once, each on its own cores.
+The programs are those of the review that found these cases, and check what they read. Stock has four ranks, on a plain directory in the page cache.
+
+| Traffic | Before | After | Target |
+|---|---|---|---|
+| Four ranks read a NetCDF variable each again, times stock | 33, 58, 55 | 1.13, 1.34, 1.59 | 1.2, **missed** |
+| The same with tiles | 14.7, 13.9, 13.4 | 1.66, 1.74, 1.51 | 1.2, **missed** |
+| 48 nodes on 20 cores open one NetCDF-4 file, ms | 193, 196, 186 | 12, 14, 19 | 10, **missed** |
+| The same with HDF5's locks turned off | 13, 15, 17 | 13, 17, 15 | |
+| 4 nodes write 102,400 rows, times stock | 9.5, 9.9, 9.4 | 2.4, 1.9, 1.7 | 3 |
+| 16 nodes write 204,800 | 16, 26, 16 | 2.4, 2.6, 2.3 | 3 |
+| One rank reads those back, s | 6.6, 6.7, 7.2 | 2.0, 2.5, 2.2 | Stock takes 0.16 |
+| All 16 proxies over that job, core-s | 170, 178, 197 | 51, 56, 56 | |
+| Four ranks import a scientific stack, s | 9.0, 8.8, 8.3 | 7.2, 6.5, 8.0 | 1.5 times stock's 1.0 to 1.3, **missed** |
+| 16 ranks on 6 cores | 19.3, 19.4, 20.8 | 8.6, 8.6, 9.0 | |
+| The proxy's event loop for each further rank, s | 0.80, 0.80, 0.94 | 0.03, 0.08, 0.02 | |
+
 ## Reading again
 
 A stale file's entry had room for one range that is here. Each read outside it asked the proxy, and moved the range away from the other ranks.
@@ -14,7 +31,8 @@ A stale file's entry had room for one range that is here. Each read outside it a
 | **One hashed table of 4 MiB stretches, each tagged with the file's version** | A new version voids all of a file's stretches at no cost. A clash only costs a question. |
 
 The table lies behind the second part of the file table, since restored processes find that part by the size of the first.
-A node still fetches whole chunks of 4 MiB, which it must hash. So the first pass is no faster, and 80 nodes that read tiles still move 80 times the file.
+A second read asks nobody, but it still costs an `fstat` to find its file, and an `lseek` if it gives no offset.
+A node still fetches whole chunks of 4 MiB, which it must hash. So the first pass takes 10 to 35 times stock, and 80 nodes that read tiles still move 80 times the file.
 
 ## Shared locks
 
