@@ -1,7 +1,7 @@
 # Five kinds of file traffic that went through one thread
 
 A node's proxy is one Python thread. It took part in every reread, every lock, every import and every other node's write.
-Each change below was built and tried alone, and touches another kind of traffic.
+Each change below touches another kind of traffic.
 
 Real processes in the lab, `1f2d0dd5` and `4c4e1ad9` in turn, three runs each. The machine had 32 cores and ran nothing else, but three of these labs ran at once, each on its own cores.
 The programs are those of the review that found these cases, and check what they read. Stock has four ranks, on a plain directory in the page cache.
@@ -70,7 +70,7 @@ node the same however many it has.
 **What stands in the way.** Each node still pays about 0.6 µs for every row of the job, and 3 µs at each cut, where it lists them all. A row that is read back
 still costs 20 µs, of which its writer's proxy spends about half. We had hoped for 5 from the last change.
 
-Independent MPI-IO under MPICH is no faster, since ROMIO locks, reads and rewrites whole stretches. `romio_ds_write=disable` would turn that into rows. It was not
+NetCDF-4 and MPI-IO were not timed again. Independent MPI-IO under MPICH should be no faster, since ROMIO locks, reads and rewrites whole stretches. `romio_ds_write=disable` would turn that into rows. It was not
 made the default: a view with pieces of a few bytes would then take a system call for each, also on one node.
 
 ## Imports
@@ -87,6 +87,7 @@ Answering from the bundle's index in the rank needs the view's rules on links an
 A node sent its log's lines once a second, and every node applied them. Worse, applying any batch drained a node's own log and sent that too. So if rank 0
 changed a file in each step, all nodes sent in each step. Above eight nodes, such writes now go at eight batches a second for the whole job, or at least every 20 s.
 When the owner looks with `ls` or `cat`, the first node asks all for theirs, and waits up to a second.
+This was counted and not timed: over nine steps in which another node made a file, a node sent nine batches before, and fewer than five now.
 
 A renamed status file still makes the next message wait for the receiver's proxy. Waiting at the next file call instead was weighed, and not built. A rank that
 passes a message on, as in any reduction, would have to pass on every stamp that it has not waited for, and a stamp has room for one node. Signals, shared memory
