@@ -48,12 +48,30 @@ The first shows in the dealer's own model, with cards of 300 MB/s (simulated, as
 | Reno in place of BBR between sites; five places in place of three | With cards of 10 MB/s, loaded, twice each: 1.72 and 2.20; 2.25 and 2.28; against 1.88 and 2.02 | No |
 
 Together, one host moved 4.3 GB in 12.3 to 13.2 s against 15.2 to 21.4. Twelve hosts moved 13 GB in 22.8 to 29.9 s against 24.3 to 35.3, which is within the noise.
-There the threads now mostly wait for bytes that the sources have sent, so the limit has moved to the emulated link or to the one machine's scheduler. Only separate machines can show the gain.
+There the threads now mostly wait for bytes that the sources have sent, so the limit has moved to the emulated link or to the one machine's scheduler.
 
 **Worker processes were not built.** With twelve hosts a server used about half a core, so its lock was mostly free, and decrypting was still five to fourteen times slower than alone. So most of that wait is for a core, which a process would have too.
 A worker would also need the connection's keys, the timing of hung reads and the server's death to be passed on. A host that needs more than about 350 MB/s on all three legs at once should run several servers.
 
 **Wrong guesses.** That the cipher or the hash holds the lock: both let go of it. That idle servers are costly: with eight hosts a site, each takes 0.4% of a core, which would be 100 of the 2,627 core-seconds at 45 hosts.
+
+## On separate machines
+
+The move of 138 GB was then run once more ([the whole run](where-the-time-goes.md)). **The copy kept up with the write, at 2.2 and then 2.5 GB/s, and the cut counted 3 s after the last write,** where it had taken 44 s.
+The write itself took 56 s and not 48, and the machines were others, so the two runs do not show each change's share.
+
+| The target's twelve hosts, of 4 cores each | First 30 s | Next 29 s |
+|---|---|---|
+| A fetch: MB; seconds | 15; 0.54 | 20; 0.69 |
+| Of those seconds, the calls between the dealer and its servers | 0.05 | 0.05 |
+| GB queued, on average | 5.8 | 8.5 |
+| A server's cores; its threads that waited for a core | 0.6 to 1.1; 0.8 to 1.9 | 0.7 to 1.0; 1.5 to 2.8 |
+| A host's cores: busy; stolen | 1.4 to 2.6; 0.1 to 1.5 | 1.6 to 2.7; 0 to 1.4 |
+| The dealer's loop: running; waiting for a core | 0.42; 0.25 | 0.40; 0.20 |
+| Segments sent again | 0.1% | 0.1% |
+
+So the hosts' processors are now the nearest limit. More threads waited for a core than ran, though a core or more of each host was idle, and the machines' tunnel used as much as the servers.
+The next is the dealer's host: it fetches its share too, and its loop was 15 to 23 ms late where most others were under 6. Dealing it less, or dealing from a process of its own, was not tried.
 
 ## The hosts' core-seconds
 
