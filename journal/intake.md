@@ -71,7 +71,8 @@ Also tried, in simulation, and dropped: ordering by quarters of the size, so tha
 | 5.1 | The copy runs at 55 MB/s, and ends so long after the write. | The dealer's |
 | 1.5 | The notice, the last read-back and the restore | |
 
-Serving all at once would remove the 3.1 s, but would save nobody if the notice were too short. **The target of 1.5 is missed,** and nothing here brought it nearer.
+Serving all at once would remove the 3.1 s, but would save nobody if the notice were too short. **The target of 1.5 is missed.** Three runs at a load of 70 to 105 gave 2.04, 2.28 and 2.61,
+where earlier ones gave 1.8 to 1.9, so this may be a loss. The two builds were not timed in turn, but the simulation also ends the writes up to a tenth later. In the worst run the copy ended after 23.5 s, and one restore then took 11 s, which was not traced.
 
 ## Links that were taken for slow
 
@@ -81,7 +82,7 @@ every copy left the link, and nothing measured it again. A rate now lowers a lin
 ## Restores over a link
 
 - **They had no turn.** A restore that waited in the line took that for a standstill, and searched for each chunk beside the others. The dealing server now gives up only when nothing at all arrives, and a launch's nodes share one turn.
-- **The source was the nearest.** Now a holder with nothing left to send takes half of what waits for the others, and repeats late fetches at the end (`second_source.py`). With either of two links of 6 MB/s at a twentieth, 100 MB took 21 and 24 s, where the sound link needs 17.
+- **The source was the nearest.** Now a holder with nothing left to send takes half of what waits for the others, and repeats late fetches at the end (`second_source.py`). With either of two links of 6 MB/s at a twentieth, 92 MB took 21 and 24 s from the kill, where the sound link needs 15.
   The price is that a far or paid site also sends, once a restore has lasted 3 s.
 - **An image that lacked under 16 chunks was searched for.** That took the slow link, and failed with "fell silent". It cost 241 member-seconds in the slow link's row below.
 - **Standbys.** After a lease of silence, a paused job's checkpoint is repaired towards a site with room for the job, unless a holder has room. The first build made it wait 17 s longer, since a repair counts as a doubt, and each doubt begins `patience_s` afresh.
@@ -110,6 +111,8 @@ Member-seconds, with real processes at a load of 60 to 110. The scenes and their
 - **Eight notices cost more than before.** The members restart at their own site, so its one server sends each image twice, as a copy and as a restore. Reads have no order: 22 streams shared the card equally, the copies got under half of their links,
   and seven members ran again in the same second. Restarting where the copy goes would halve that load. An order for reads, like the intake's, would let the first run early.
 - **The lost site's least leaves out `patience_s`,** which is 90 s for each of five members. The restores now take about 2 s.
+
+All nine cases of that review passed on the last build, once each. A job with 1 MB of output completes 0.9 to 1.2 s after its exit, and 2.4 to 3.6 s beside an image's copy. The target of twice is **missed.**
 
 ## Two waits without a limit
 
