@@ -1,11 +1,11 @@
 # Checking the promises since `0368fccc`
 
 A model that changed no code for cuts, copies or collection read each change to them since [the last check](proof-of-the-new-paths.md), and ran new seeds.
-**The reading covers up to `0728a09c`, and the runs up to `eea8f9a6`.** It found no loss and no wrong answer. Its verdicts on changed tests are [apart](changed-tests/second-reading-since-1f2d0dd5.md).
+**It covers up to `70f5a60f`.** It found no loss and no wrong answer. Its verdicts on changed tests are [apart](changed-tests/second-reading-since-1f2d0dd5.md).
 
 ## Runs
 
-All were on one machine, at a load of 45 to 130. None broke a promise. A job that failed was one that is written to exit with an error.
+All were on one machine, at a load of 40 to 130, but for the trials of rows and of a stopped proxy. None broke a promise. A job that failed was one that is written to exit with an error.
 
 "Full" is the checker of `tests/promises` with links of 15 to 50 MB/s, three or four servers a site, and images of 6 to 10 MB a rank. Every fourth fault takes all of a site's pilots and then strikes a server.
 Each checkpoint that counts is looked for on the disks when it first counts, and again every 6 s.
@@ -22,6 +22,7 @@ Each checkpoint that counts is looked for on the disks when it first counts, and
 | The same, with a random share of each process buffered at each cut, 8122 | `e7881825` | 18 | 10 | 44, 45 |
 | The campaign `delivering`, 8111 | `b09f4d5a` | 17 | 14 | 146 |
 | The campaign `coupled`, 8131 | `eea8f9a6` | 17 | 12 | 75 |
+| The campaign `random`, 8141 | `70f5a60f` | 10 | 18 | 27 |
 | Faults every few seconds with the links full, 8201 and 8202 | `b5c0379f`, `e86d4ae4` | | 10 of 10 | |
 | The simulation, `--wide`: 60 seeds from 810000, and 60 from 820000 | `b5c0379f`, `546ca77e` | 1,866 | | |
 | The simulation, `--carry`: 30 seeds from 830000 | `eea8f9a6` | 445 | | |
