@@ -23,7 +23,10 @@ proxies had ended. The successor then waited for idle nodes. `srun` survives the
 ## From a submission to the first step
 
 `benchmarks/first_step.py` prints the ledger. On a loaded machine, with warm caches, examining an array takes about 0.9 core-s and 2 ms for each member. The survey of the submitter's directories is 0.6 of the 0.9.
-Two calls to the coordinator take 0.15 s, the upload 0.3 to 0.8 s, and the second copy with the commit 0.4 to 0.7 s, for 300 members as for one. A job is placed as soon as it exists. No poll or fixed wait was found on the way.
+Two calls to the coordinator take 0.15 s, the upload 0.3 to 0.8 s, and the second copy with the commit 0.4 to 0.7 s, for 300 members as for one. No poll or fixed wait was found on the way.
+
+[The manual](../docs/performance/ensemble.md#from-a-submission-to-the-first-step) has the figures from an idle machine. **The start is no quicker than before.** In three runs in turn with those, `1f2d0dd5` began the last first step after
+4.5, 4.5 and 8.2 s with 300 small members, and after 3.3, 3.3 and 4.7 s with two wide ones. Placing and launching 300 members takes 1.4 s after the answer, which was not profiled.
 
 | Idea | Verdict |
 |---|---|
@@ -43,5 +46,8 @@ So the control path of a move has nothing left to remove. In 15 of them, 4.2 to 
 | Which pairs of ranks have earned a socket, four times a second | 11% | Every 2 s once a step is 20 s old. Ranks ask for a look when a pair first earns one. A pair that earns a later socket waits up to 2 s longer. |
 | The kernel's count of kills for memory, twice a second | 4% | It looks for one line |
 
-That was only half of the 3%. The rest is cuts: the ordered ones, and the four trials of a step's first four minutes. The trials cost the rig's members several seconds of pauses, and a real member of 30 hours nothing that matters.
+In the same runs a proxy of 64 ranks fell from 1.2 to 1.4% of a core to 0.6%, and one of ten small jobs from 4.6 to 4.8% to 1.8 to 2.5%. With a cut ordered every 20 s, the first fell from 6.2 to 7.1% to 3.5 to 3.7%,
+mostly because cuts themselves became cheaper between the two commits.
+
+So the looks were under half of the 3% on separate machines. The rest is cuts: the ordered ones, and the four trials of a step's first four minutes. The trials cost the rig's members several seconds of pauses, and a real member of 30 hours nothing that matters.
 They were kept, since dropping one would let a job that cannot be saved run on for longer.
