@@ -110,4 +110,5 @@ The default is therefore 18. To be quicker, the suite needs less work and not mo
 With 24 workers, the 7,992 tests took 21 min 21 s on a virtual machine of 32 cores, without set-up. That is one run. Its host took away up to half of the processors' time, and single tests ran beside it.
 Of its 15 failures, none was a limit that had run out. The aim of 20 minutes is not shown, and neither are three passes in a row.
 With 18 workers, a later check took 15 min 38 s and about 4 minutes of set-up, and two of its tests failed.
+After the fixes above, all 8,238 tests ended as they should in one run, but it took 23 min 24 s. That was on another machine, with single tests beside it. Why it was slower was not examined.
 The costs were recorded in the overloaded run and halved, so they give only the order. The longest tests were not trimmed, and stock's answers other than Slurm's are not kept.

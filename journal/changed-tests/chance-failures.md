@@ -16,3 +16,13 @@ These two failed in a CI run of `1f2d0dd5`. In both the product was right.
 |---|---|---|
 | `site/test_slurm.py`, the wall limit | Slurm gives the time left in whole seconds. A pilot that was up within Slurm's first second showed 420.5 s for a limit of 420. | It compares whole minutes, and holds the job until the queue has been asked. The site's own limit is 60. |
 | `end_to_end/test_job_graphs.py` | The user's edit came before a job's listing, and the job rightly failed, in words that the test did not know. | It knows each wording of a missed file, and still requires a rival for that very file. Both sides of each race were forced with sleeps. |
+
+These changed after the runs with stalls. Only their author has read them.
+
+| Test | Change |
+|---|---|
+| `image/test_moves.py`, three tests | The program waits for the moves that the test requires. |
+| `net/test_watchdog.py`, the idle peer | `poll` in place of `select` |
+| `site/fake_queue.py` | A job is known by its start time too. |
+| `end_to_end/test_delivery.py`, a file in the way | The destination must also be cleared up. |
+| `coordinator/test_spare_copies.py`, three full sites | Eight seeds in place of one |
