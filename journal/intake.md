@@ -74,6 +74,18 @@ Also tried, in simulation, and dropped: ordering by quarters of the size, so tha
 Serving all at once would remove the 3.1 s, but would save nobody if the notice were too short. **The target of 1.5 is missed.** Three runs at a load of 70 to 105 gave 2.04, 2.28 and 2.61,
 where earlier ones gave 1.8 to 1.9, so this may be a loss. The two builds were not timed in turn, but the simulation also ends the writes up to a tenth later. In the worst run the copy ended after 23.5 s, and one restore then took 11 s, which was not traced.
 
+**It is a loss.** The two builds were then timed in turn, three times each, on 32 cores that ran nothing else. The machine's host took much time from both in the second round.
+
+| `benchmarks.wide_site`, over the cards' limit | `1f2d0dd5` | `8ac3b93d` |
+|---|---|---|
+| `storm`; none was killed in any run | 1.90, 1.81, 1.69 | **2.18, 2.79, 1.93** |
+| `move`, with equal hosts | 1.68, 2.32, 1.74 | 1.45, 1.95, 1.59 |
+| `move`, with one slow host a site | 1.45, 2.27, 1.48 | **1.83, 1.91, 2.07** |
+| Hosts' core-s/GB in the move with equal hosts | 33, 51, 30 | 29, 37, 29 |
+
+Serving writes in the line's order was kept, since it saves three cuts of a short notice where the build before often saved none, and a lost cut costs far more than these seconds.
+Which change slowed the move with a slow host is not known. The guesses are that a node now opens two requests at each server from the start, and that fetches are longer. Each should be timed by itself.
+
 ## Links that were taken for slow
 
 The case of a site's second link passed in one run of three, at 1.19, 1.52 and 1.84 times the least. A copy's first report has no bytes, since a fetch counts when it ends. That one sample cut the link's estimate to a tenth,

@@ -112,3 +112,8 @@ Of its 15 failures, none was a limit that had run out. The aim of 20 minutes is 
 With 18 workers, a later check took 15 min 38 s and about 4 minutes of set-up, and two of its tests failed.
 After the fixes above, all 8,238 tests ended as they should in one run, but it took 23 min 24 s. That was on another machine, with single tests beside it. Why it was slower was not examined.
 The costs were recorded in the overloaded run and halved, so they give only the order. The longest tests were not trimmed, and stock's answers other than Slurm's are not kept.
+
+At `8ac3b93d`, 8,194 tests passed in 23 min 24 s without set-up. Single tests were slower too, and whether the machine or the code was the cause was not found.
+The next run of that code failed one case of `files/test_local_behaviour.py`. The plain directory that is its oracle had been listed by a process from outside the test, level by level, which moved two access times.
+That is how `wait` looks through a job's input directory, but the test whose inputs reach so far was not found. The oracle now leaves out access times of names that the change does not touch, and Towline's side must still move none.
+No second reader has seen that change. The same listing could still move an access time on one of the job's own nodes.

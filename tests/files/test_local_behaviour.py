@@ -62,7 +62,10 @@ async def test_a_change_moves_the_times_that_it_would_on_a_local_disk(job, tmp_p
         return {key: value for key, value in changed.items() if key[1] != "atime" or "touch" in change}
 
     (a, b), plain = await job.start(2), await plain_process(job, tmp_path)
-    assert await moved(a, b) == await moved(plain, plain)
+    found, expected = await moved(a, b), await moved(plain, plain)
+    # A process from elsewhere may list the plain directory, and so move access times that the change does not.
+    named = change.replace(";", "").split()
+    assert found == {key: value for key, value in expected.items() if key[1] != "atime" or key[0] in named}
     seen = await a.shell(SURVEY)
     if "cp" not in change:  # a read moves the access time on its own node only
         assert await b.shell(SURVEY) == seen
