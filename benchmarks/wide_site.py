@@ -11,12 +11,14 @@ Each of the others prints last its time over the least that the cards allow.
 """
 
 import argparse
+import contextlib
 import shutil
 import subprocess
 import tempfile
 import time
 from pathlib import Path
 
+from benchmarks.cards import Cards
 from benchmarks.ensemble import SOURCE
 from benchmarks.move import CpuLedger
 from benchmarks.store_activity import tell_of_lab
@@ -45,6 +47,13 @@ class Scenes:
         """Returns the time of the job's start with this number, from 0."""
         return wait_until(lambda: self._events(job, "started")[number:], 900)[0].at
 
+    @contextlib.contextmanager
+    def _timeline(self):
+        cards = self._args.timeline and Cards(self._lab)
+        yield
+        if cards:
+            cards.stop(self._args.card_mb_s * 1e6)
+
     def move(self):
         args, ratios = self._args, []
         job = self._submit(args.nodes, args.rank_mb, checkpoint_every="1h")
@@ -56,8 +65,9 @@ class Scenes:
                 self._lab.fault("slow_gateway", site=name, factor=args.slow)
                 self._client.drain(name, draining=False)
             ledger, began_at = CpuLedger(self._lab), time.time()
-            self._client.drain(source)
-            took_s = self._await_start(job, slow_hosts + 1) - began_at
+            with self._timeline():
+                self._client.drain(source)
+                took_s = self._await_start(job, slow_hosts + 1) - began_at
             ledger.look()
             limit_s = cards_s(args, args.hosts - slow_hosts * (1 - args.slow))
             ratios.append(took_s / limit_s)
@@ -76,10 +86,13 @@ class Scenes:
         client.drain("west", draining=False)
         time.sleep(SETTLE_S)
         ledger, began_at = CpuLedger(self._lab), time.time()
-        for pilot in self._lab.running("east"):
-            self._lab.preempt(pilot.id)
-        waits_s = sorted(self._await_start(job, 1) - began_at for job in jobs)
+        with self._timeline():
+            for pilot in self._lab.running("east"):
+                self._lab.preempt(pilot.id)
+            waits_s = sorted(self._await_start(job, 1) - began_at for job in jobs)
         ledger.look()
+        for job in jobs if args.timeline else ():
+            print(job, *(f"{line.kind} {line.at - began_at:.1f}" for line in client.story(job) if line.at > began_at))
         unsaved = sum("has ended" in self._events(job, "stopped")[0].text for job in jobs)
         limit_s = cards_s(args, args.hosts)
         print(ledger.costs(state_bytes(args)))
@@ -140,7 +153,7 @@ def describe(args):
         "node_bytes_s": args.card_mb_s * 1e6,
         "uplink_bytes_s": (link_bytes_s := max(LEAST_LINK_BYTES_S, 2e6 * args.hosts * args.card_mb_s)),
         "storage_bytes_s": args.hosts * args.card_mb_s * 1e6,
-        "notice_s": 2 * cards_s(args, args.hosts),
+        "notice_s": args.notice * cards_s(args, args.hosts),
     }
     return trace(
         *(site(name, wall_limit_s=3600, **shape) for name in SITES), rtt_ms=args.rtt_ms, link_bytes_s=link_bytes_s
@@ -160,6 +173,8 @@ def main():
         "--slow", type=float, default=0.2, help="the slow host's share of its card; 1 for no second move"
     )
     parser.add_argument("--no-shared-storage", action="store_true", help="also at a site of few hosts")
+    parser.add_argument("--timeline", action="store_true", help="print what each card carried in each second")
+    parser.add_argument("--notice", type=float, default=2, help="in the storm, over the time that the cards need")
     parser.add_argument("--logs", type=Path, help="copy the daemons' logs here")
     args = parser.parse_args()
     hosts = {"stores": args.hosts, "gateways": args.hosts, "stores_beside_gateways": True}
