@@ -203,6 +203,7 @@ class Requests:
         with contextlib.closing(Wire(link, most_bytes, self._disk_state)) as wire, contextlib.suppress(OSError):
             if (link.peer.role, link.peer.site) == ("proxy", self._site):
                 wire.keep_senders_back()
+                wire.yield_on_loss()
             while True:
                 header = await wire.next_request(2 * KEPT_S)
                 if not await self._large_replies.send(header, wire):
