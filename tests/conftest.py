@@ -3,6 +3,7 @@
 import gc
 import os
 import shutil
+import sys
 from pathlib import Path
 
 import hypothesis
@@ -53,6 +54,12 @@ def pytest_itemcollected(item):
 def pytest_collection_finish():
     """Each full collection would look at all tests and modules, and so stall some test for a third of a second."""
     gc.freeze()
+
+
+def pytest_runtest_setup():
+    """A command that an earlier test ran in this process has bound all later notes to that test's stderr."""
+    if common := sys.modules.get("towline.cli.common"):
+        common._notes_transcript = None
 
 
 @pytest.hookimpl(wrapper=True)
