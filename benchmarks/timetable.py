@@ -93,7 +93,7 @@ def _site(name, size, hosts_bytes_s, median_loss):
     }
 
 
-def timetable(name, seed, *, ends_seed=None, hosts_speed=1.0, offered_after_s=16, median_loss=0.007, submitting_s=6):
+def timetable(name, seed, *, ends_seed=None, hosts_speed=1.0, offered_after_s=3, median_loss=0.007, submitting_s=6):
     """The pilots' ends follow `ends_seed` if that is given, and all other luck follows `seed`."""
     size, luck = SIZES[name], random.Random(f"{seed}/hosts")
     ends_luck = random.Random(seed if ends_seed is None else ends_seed)
@@ -172,7 +172,7 @@ def main():
     parser.add_argument("--processes", type=int, default=4)
     parser.add_argument("--timetable", dest="ends_seed", type=int, help="one seed for the pilots' ends in all runs")
     parser.add_argument("--hosts-speed", type=float, default=1.0, help="the share of plain TCP that stores reach")
-    parser.add_argument("--offered-after-s", type=float, default=16, help="from a pilot's start until it gets work")
+    parser.add_argument("--offered-after-s", type=float, default=3, help="from a pilot's start until it gets work")
     parser.add_argument("--median-loss", type=float, default=0.007, help="of a computer's speed")
     parser.add_argument("--submitting-s", type=float, default=6, help="until the scheduler hears of the members")
     options = vars(parser.parse_args())

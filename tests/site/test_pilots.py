@@ -252,6 +252,47 @@ def test_a_pilot_that_was_found_starting_is_first_reported_when_it_runs():
     assert rig.pilots["found"].state == "running" and rig.pilots["found"].ends_in_s <= 500
 
 
+def rig_with_pilots_of(most_nodes):
+    rig = Rig()
+    rig.state.requests.limits = SiteConfig(max_nodes_per_pilot=most_nodes, node_limit=8, wall_limit_s=900)
+    return rig
+
+
+def test_a_pilot_of_the_greatest_width_runs_before_a_slow_queue_lists_it():
+    rig = rig_with_pilots_of(2)
+    rig.join(("found", 1))
+    rig.advance(POLL_S / 4)
+    assert not rig.pilots
+    rig.join(("found", 0))
+    rig.advance(POLL_S / 6)
+    assert rig.pilots["found"].state == "running" and 880 < rig.pilots["found"].ends_in_s < 893
+    rig.queue["found"] = Listed(id="found", state="running", nodes=2, ends_in_s=500)
+    rig.advance(2 * POLL_S)
+    assert rig.pilots["found"].state == "running" and rig.pilots["found"].ends_in_s <= 500
+    assert not rig.cancelled
+
+
+@pytest.mark.parametrize("nodes", [1, 3])
+def test_a_pilot_of_another_width_waits_for_its_listing(nodes):
+    rig = rig_with_pilots_of(2)
+    for node in range(nodes):
+        rig.join(("found", node))
+    rig.advance(POLL_S)
+    assert not rig.pilots
+    rig.queue["found"] = Listed(id="found", state="running", nodes=nodes)
+    rig.advance(POLL_S)
+    assert len(rig.pilots["found"].nodes) == nodes
+
+
+def test_an_unlisted_pilot_that_has_long_run_is_not_offered_since_it_may_be_about_to_end():
+    rig = rig_with_pilots_of(2)
+    rig.join(("found", 0))
+    rig.advance(TIMING.lease_s)
+    rig.join(("found", 1))
+    rig.advance(POLL_S)
+    assert not rig.pilots
+
+
 def test_a_worker_is_charged_from_its_launch_and_has_its_whole_set_up_time():
     rig = Rig()
     rig.order(request())

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from towline.protocol.base import PilotId, Refusal
 from towline.protocol.causes import PilotEnd
-from towline.protocol.deployment import Timing
+from towline.protocol.deployment import SiteConfig, Timing
 from towline.protocol.pilot import RELEASED, Join, Release
 from towline.protocol.providers import Listed, PilotRequest
 from towline.protocol.site import NodeInfo
@@ -73,6 +73,7 @@ class Pilots:
         if pilot.starting_at_s is None:
             pilot.starting_at_s, pilot.launched_at_s = now_s, now_s - join.up_s
             self.wants_poll = True  # the queue knows the deadline better
+        self.wants_poll |= not pilot.request.nodes  # and the size
         if pilot.request.wall_s is not None:
             self._bring_forward(pilot, now_s + pilot.request.wall_s - join.up_s)
         if join.killed_in_s is not None:
@@ -89,6 +90,16 @@ class Pilots:
         if pilot.state == "queued" and pilot.whole:
             pilot.state, pilot.since_s, pilot.detail = "running", now_s, ""
             self._on_change(pilot)
+
+    def accept_if_widest(self, pilot: Pilot, site: SiteConfig, now_s: float) -> None:
+        """For one that only its proxies have told of. It must be new, since its deadline is only a guess."""
+        began_at_s, nodes = pilot.proxies_began_at_s, site.max_nodes_per_pilot
+        is_widest = len(pilot.nodes) == nodes and max(pilot.nodes) < nodes
+        if is_widest and began_at_s is not None and now_s - began_at_s < self._timing.lease_s:
+            pilot.request = PilotRequest(id=pilot.id, nodes=nodes, wall_s=site.wall_limit_s)
+            if site.wall_limit_s is not None:
+                self._bring_forward(pilot, began_at_s + site.wall_limit_s)
+            self.start_if_whole(pilot, now_s)
 
     def warn(self, pilot: Pilot, kill_at_s: float) -> None:
         if pilot.state != "ended" and (pilot.kill_at_s is None or kill_at_s < pilot.kill_at_s):

@@ -6,6 +6,7 @@
 - A submission that fails without a clear refusal may have been accepted. It is repeated only after two later polls
   have not found the pilot by name.
 - An accepted pilot that no poll ever shows may be hidden. It is given up only after a wait that doubles each time.
+- A pilot that this agent never asked for need not wait for a listing that lags, if it has the most nodes that any has.
 - Each refusal, failure or pilot that dies at birth doubles a pause on submitting; a pilot that runs ends the pause.
 - A pilot that has ended counts against the site's limits until the queue has let go of it, so a submission may wait.
 """
@@ -149,6 +150,8 @@ class Requests:
             return
         pilot.misses += 1
         self._pilots.wants_poll |= pilot.misses == 1
+        if self.limits and not pilot.request.nodes:
+            self._pilots.accept_if_widest(pilot, self.limits, now_s)
         if pilot.misses < 2 or pilot.listed or pilot.nodes:
             return
         if pilot.submission == "unsure":
