@@ -150,3 +150,8 @@ when the target's hosts also serve the new nodes, and if so, for what do they wa
 The slowest stayed at that rate when the hosts had fallen idle. On every node the rate followed the busy cores, at about 100 MB/s for each, and no node kept many more than three busy while it read ahead.
 So what stands in the way is a node's own reading: about 10 core-s/GB with its tunnel, on too few cores at once. Without that tail the move would have taken 1.65 times plain TCP.
 The next things to try are more reading threads on a node, and leaving out a node whose reading falls behind while there is a spare. The plain TCP does not say what that one node could have received.
+
+## The last runs
+
+**The questions.** Does the ensemble hold at its full width, which no run since the redesign has had, with the leader and a store host lost? Do the slow nodes' remedy and the shorter turnaround
+bring the eighth to its target? And does a node that reads on more cores end the tail of the heavy member's move? Each needs more machines than one, and the eighth goes first.

@@ -27,7 +27,7 @@ def parse_arguments():
     prepare.add_argument("--pilots", type=int, default=14, help="at each site")
     prepare.add_argument("--nodes", type=int, default=8, help="in each pilot")
     prepare.add_argument("--slots", type=int, default=64, help="on each node")
-    prepare.add_argument("--controls", type=int, default=1, help="further members, on pilots that never end")
+    prepare.add_argument("--controls", type=int, default=3, help="further members, on pilots that never end")
     prepare.add_argument("--stretch", type=float, default=1, help="pilots live so many times as long")
     prepare.add_argument("--listed-after-s", type=float, default=LISTED_AFTER_S, help="from a pilot's beginning")
     prepare.add_argument("--seed", type=int, default=1, help="of the timetable")

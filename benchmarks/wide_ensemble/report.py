@@ -73,6 +73,8 @@ class Report:
         _row("Makespan" if is_whole else f"Stopped with {len(ended_s)} members ended, at", f"{took_s:.0f} s")
         controls = [self._ends[job] for job in record["controls"] if job in self._ends]
         works_s = {"the controls' steps": np.mean([each[-1] - each[0] for each in controls])} if controls else {}
+        if controls:
+            _row("The controls' steps: half, 90%, last", _spread([each[-1] - each[0] for each in controls]))
         if self._ends:
             works_s["the median step"] = self._step_s() * record["steps"]
         for name, work_s in works_s.items():

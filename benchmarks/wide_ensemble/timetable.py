@@ -73,9 +73,13 @@ def lay_out(args):
             hosts=list(itertools.islice(names, args.hosts)),
             computers=list(itertools.islice(names, args.computers)),
         )
-    if args.controls:  # on the members' own machines, so that they meet the same noise
-        first = sites["kestrel"]
-        sites[CALM] = SiteLayout(
-            _FOR_EVER_S, [_FOR_EVER_S] * args.controls, 0, first.control, [], first.computers[::-1]
-        )
+    if args.controls:
+        computers = _controls_computers(sites.values(), args.controls, args.nodes)
+        sites[CALM] = SiteLayout(_FOR_EVER_S, [_FOR_EVER_S] * args.controls, 0, sites["kestrel"].control, [], computers)
     return Layout(args.slots, args.nodes, sites, args.listed_after_s)
+
+
+def _controls_computers(sites, controls, nodes):
+    """One for each node. Controls take the members' own machines, site after site, so that they meet the same noise."""
+    turns = itertools.cycle([itertools.cycle(site.computers[::-1]) for site in sites])
+    return [name for names in itertools.islice(turns, controls) for name in itertools.islice(names, nodes)]
