@@ -61,7 +61,8 @@ enum {
     WRITE_PROGRAM,
     LAY_OUT,
     BIND_ABSTRACT,
-    LOOK_AT_REPLACED
+    LOOK_AT_REPLACED,
+    OPEN_PIPE
 };
 enum { OUTSIDE_CONTENT, OUTSIDE_NAME, OUTSIDE_PERHAPS, OUTSIDE_NAMELESS };
 /* `to` of a request about a path; `from` is then the rank. Earlier releases also send 3 to 5 for files. */
@@ -169,6 +170,8 @@ long on_open(struct call *), on_make(struct call *), on_link(struct call *), on_
 long on_rename(struct call *), on_execute(struct call *), on_missing(struct call *), on_watch(struct call *);
 long require_all_names(struct call *call, struct entry *directory);
 long run_removal(struct call *call, long (*handler)(struct call *));
+/* named_pipes.c. The first is for any open of what is not a regular file, and gives a verdict. */
+long open_pipe(struct call *call, const struct stat *status), on_open_to_read(struct call *);
 /* outside.c */
 long change_name_outside(struct call *call, int at, const char *path);
 long open_outside(struct call *call, const char *path, const struct stat *status);

@@ -213,7 +213,7 @@ __attribute__((noinline)) long change_by_fd(struct call *call, int kind, int64_t
     struct stat status;
     int fd = call->arg[0];
     struct entry *entry = entry_of_fd(fd, &status);
-    if (!entry && kind == TOUCHED && S_ISDIR(status.st_mode))
+    if (!entry && kind == TOUCHED && (S_ISDIR(status.st_mode) || S_ISFIFO(status.st_mode)))
         return change_by_path(call, kind, fd, "", AT_EMPTY_PATH, -1);
     if (!entry) {
         if (!S_ISREG(status.st_mode) || !status.st_nlink) return PASS;

@@ -186,7 +186,9 @@ static long dispatch(struct call *call) {
     case SYS_writev:
     case SYS_pwritev:
     case SYS_pwritev2: return run_write(call);
-    case SYS_openat: return third & (O_ACCMODE | O_CREAT | O_TRUNC) && !(third & O_PATH) ? run(call, on_open) : PASS;
+    case SYS_openat:
+        if (third & (O_ACCMODE | O_CREAT | O_TRUNC) && !(third & O_PATH)) return run(call, on_open);
+        return file_table->has_pipes && !(third & (O_PATH | O_DIRECTORY)) ? run(call, on_open_to_read) : PASS;
     case SYS_truncate:
     case SYS_ftruncate:
     case SYS_fallocate: return run(call, on_resize);

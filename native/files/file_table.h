@@ -145,6 +145,7 @@ struct file_table {
     _Atomic uint32_t deferred_names[DEFERRED_NAMES]; /* by hash: how often a deferred file has got such a name */
     uint64_t has_rivals; /* the job is a batch script's, so uses.c logs more */
     uint64_t has_late_errors; /* the disk may report a write's error only when the file is closed, as NFS does */
+    _Atomic uint64_t has_pipes; /* set before this node gets its first named pipe */
 };
 
 /* Follows the file table in its file, and takes the files beyond FIRST_FILES. Its slots are numbered from SLOTS. Few

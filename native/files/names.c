@@ -163,7 +163,7 @@ static long open_at(struct call *call, const char *path, int depth) {
     struct stat status = place.status;
     if (S_ISLNK(status.st_mode) && !(flags & O_NOFOLLOW) && (verdict = SYS(newfstatat, at, path, &status, 0)))
         return verdict == -ENOENT ? open_target(call, &place, depth) : verdict;
-    if (!S_ISREG(status.st_mode)) return PASS;
+    if (!S_ISREG(status.st_mode)) return open_pipe(call, &status);
     struct entry *entry = entry_of(&status);
     if (entry && entry->flags & MAY_RUN && flags & (O_ACCMODE | O_TRUNC) && call->idle_program != entry->id) {
         if ((verdict = consent(call, (struct request){WRITE_PROGRAM, entry->id}, file_table->epoch))) return verdict;
@@ -194,7 +194,9 @@ long on_make(struct call *call) {
     long verdict = locate(call, call->arg[symlink], (char *)call->arg[symlink + 1], &place);
     if (verdict || place.status.st_mode) return verdict ?: -EEXIST;
     if (!place.parent) return change_name_outside(call, place.at, place.path);
-    if (call->number == SYS_mknodat && call->arg[2] & S_IFMT && !S_ISREG(call->arg[2]))
+    if (call->number == SYS_mknodat && S_ISFIFO(call->arg[2]) && shim_level() >= SINCE_NAMED_PIPES)
+        file_table->has_pipes = 1;
+    else if (call->number == SYS_mknodat && call->arg[2] & S_IFMT && !S_ISREG(call->arg[2]))
         return need(call, (struct request){UNSUPPORTED, place.parent->id, .detail = SPECIAL_FILE});
     if ((verdict = require_name(call, place.parent, place.name, 0) ?: hold_token(call, EXCLUSIVE_TOKEN)))
         return verdict;

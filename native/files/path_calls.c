@@ -198,9 +198,12 @@ static int make_relative(struct call *attempt, struct path_argument argument, ch
     return 1;
 }
 
-static int is_job_file(const struct stat *status) { return S_ISREG(status->st_mode) && entry_of(status); }
+static int is_job_file(const struct stat *status) {
+    return (S_ISREG(status->st_mode) || S_ISFIFO(status->st_mode)) && entry_of(status);
+}
 
-/* For reading. Opening a pipe or a device has effects, so the path is looked at first, unless none can be reached. */
+/* For reading. Opening a pipe or a device outside has effects, so the path is looked at first, unless none can
+ * be reached. */
 static long try_to_open(struct call *attempt, int starts_in_mount, long (*make)(struct call *)) {
     struct stat status;
     attempt->is_in_mount = 1;

@@ -295,6 +295,8 @@ static int can_give_eintr(const greg_t *r) {
     case SYS_waitid:
     case SYS_flock:
     case SYS_fcntl:
+    case SYS_open: /* of a named pipe */
+    case SYS_openat:
     case SYS_connect: return 1;
     default: return shape_of(r[REG_RAX], (long[6]){0}).kind >= BUFFER && !S_ISREG(status_of(r[REG_RDI]).st_mode);
     }

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import itertools
 import os
 import pickle
@@ -164,8 +165,8 @@ class Job:
         self.inputs = path / "inputs"
         self.inputs.mkdir()
         self.epoch, self.spaces, self.pages, self.puppets, self.switch = LATE_EPOCH, [], [], [], None
-        self.failures, self.breaks = [], []
-        self._outputs = itertools.count()
+        self.failures, self.breaks, self.needs_cells = [], [], []
+        self._outputs, self.level = itertools.count(), LEVEL
 
     async def start(self, nodes, saved=None, *, delay_s=0.0, ranks_per_node=1, **options):
         """Ends the running incarnation. Returns one process on each node."""
@@ -176,19 +177,19 @@ class Job:
         spec = JobSpec(programs=[ranks], inputs=await TreeUploader(self.store).put_directory(self.inputs), **options)
         places = [Assignment(pilot="p", node=n, endpoint=Endpoint("a", ""), held=[n]) for n in range(nodes)]
         launch = Launch(incarnation=Incarnation("1", self.epoch), user="u", spec=spec, nodes=places, input_sites=[])
-        launch.level, launch.fan_out = LEVEL, 2  # four nodes are then enough for one to pass notes on
+        launch.level, launch.fan_out = self.level, 2  # four nodes are then enough for one to pass notes on
         for node in range(nodes):
             run_dir = self.path / f"e{self.epoch}n{node}"
             (data_dir := self.path / f"e{self.epoch}n{node}-data").mkdir()
             run_dir.mkdir()
             run_dir = RunPath(run_dir)
-            self.pages.append(page := NodePage(run_dir))
+            self.pages.append(page := NodePage(run_dir, self.level))
             page.lease_until(1e9)
             peers, fail, break_off = self.switch.peers(node), self.failures.append, self.breaks.append
             context = NodeContext(
                 launch, node, None, run_dir, data_dir, data_dir, [], page, peers, self.store, fail, break_off
             )
-            self.spaces.append(Workspace(context))
+            self.spaces.append(Workspace(dataclasses.replace(context, need_whole_cells=self.needs_cells.append)))
         await asyncio.gather(*(space.start(saved) for space in self.spaces))
         return [await self.process(node) for node in range(nodes)]
 

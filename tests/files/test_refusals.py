@@ -14,6 +14,7 @@ from tests.support.lab import wait_until
 from tests.support.rig import Rig
 from towline.host.layouts.files import MAX_FILES
 from towline.pilot.contracts import CannotCut
+from towline.protocol.levels import Since
 from towline.protocol.orders import Exited
 
 
@@ -75,7 +76,7 @@ async def test_harmless_use_of_the_outside_fails_nothing(job, tmp_path):
     ("call", "words"),
     [
         ("__import__('mmap').mmap(os.open('f', os.O_RDWR), 0)", "mapped f for writing"),
-        ("os.mkfifo('pipe')", "named pipe"),
+        ("os.mknod('device', 0o020600)", "made a device in the working directory"),
         ("os.link(f'/proc/self/fd/{os.open(\".\", os.O_TMPFILE | os.O_RDWR)}', 'g', src_dir_fd=0)", "O_TMPFILE"),
         ("open('../beside', 'w')", "/beside, which is outside"),
     ],
@@ -241,10 +242,12 @@ moved = libc.mremap(pointer(second), 4096, 1 << 24, 1)
         await job.cut()
 
 
-async def test_make_is_only_told_that_it_cannot_have_a_named_pipe(job):
+async def test_in_an_earlier_releases_job_make_is_only_told_that_it_cannot_have_a_named_pipe(job):
+    job.level = Since.NAMED_PIPES - 1
     (a,) = await job.start(1)
     printed = await a.shell("(LC_ALL=C exec -a make mkfifo $TMPDIR/GMfifo1) 2>&1 || :")
     assert "Operation not permitted" in printed and not job.failures
+    assert isinstance(await a.attempt("os.mkfifo('pipe')"), OSError) and "named pipe" in job.failures.pop()
 
 
 async def test_astropy_and_joblib_are_only_told_that_what_they_try_first_does_not_work(job):

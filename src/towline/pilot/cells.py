@@ -1,8 +1,11 @@
 """The cells of a node's ranks (protocol/cells.py): who may share with whom, and what their processes are told."""
 
+from collections.abc import Collection
+
 from towline.pilot.run_directory import RunPath
-from towline.protocol.cells import Seat, StepCells, cells_of, has_real_nodes_memory
+from towline.protocol.cells import Seat, StepCells, cells_of, has_real_nodes_memory, index_at
 from towline.protocol.jobs import JobSpec
+from towline.protocol.spawned import root_rank_of
 from towline.protocol.steps import Step
 
 _WHOLE_FILE, _NAMES_FILE = "whole-cells", "cells-names"  # as in native/shim.h
@@ -43,6 +46,22 @@ class NodeCells:
 
     def may_be_split(self, process: int) -> bool:
         return not self._are_whole and (seat := self.seat_of(process)) is not None and seat.ranks > 1
+
+    def slot_of(self, process: int, spec: JobSpec) -> int:
+        """A script has none, but is always on the node of the first."""
+        root = root_rank_of(process)
+        if cells := self._step_of(root):
+            return cells.step.slot_of(cells.step.rank_of(root))
+        return root if not spec.batch and 0 <= root < spec.ranks else 0
+
+    @staticmethod
+    def are_of_one_cell(slots: Collection[int], spec: JobSpec) -> bool:
+        cells = cells_of(spec)
+        return len({index_at(slot, cells) for slot in slots}) <= 1
+
+    def stay_together(self, slots: Collection[int], spec: JobSpec) -> bool:
+        """Whether no move can put these slots on different nodes."""
+        return len(set(slots)) <= 1 or bool(spec.cells and spec.cells.are_whole and self.are_of_one_cell(slots, spec))
 
     def members(self, process: int) -> list[int]:
         """The ranks that are sure to be on its node, in their order. It is among them."""

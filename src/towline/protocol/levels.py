@@ -86,6 +86,7 @@ class Since:
     JUDGED_MODES_AND_NAMES = 6  # a mode, time or old name outside is judged, as is the name of an abstract socket
 
     # Level 7 is this release's.
+    NAMED_PIPES = 7  # a process may make a named pipe among the job's files, and says when it opens one
     CELLS = 7  # splits by node, shared windows and `gethostid` go by the cell, in a job that has cells
     SUCCESS_FROM_STEPS = 7  # only a step gives the success text, and without MPI a rank may run only one program
     TRACED_STAY_UNSAVED = 7  # no image holds a Go program, so it is given the submitter's paths

@@ -246,7 +246,8 @@ class FileTable(ctypes.Structure):
         ("deferred_names", ctypes.c_uint32 * 2097152),
         ("has_rivals", ctypes.c_uint64),
         ("has_late_errors", ctypes.c_uint64),
-        ("_padding_225198680", ctypes.c_uint8 * 3496),
+        ("has_pipes", ctypes.c_uint64),
+        ("_padding_225198688", ctypes.c_uint8 * 3488),
     ]
 
 
@@ -327,6 +328,7 @@ class Kind(enum.IntEnum):
     LAY_OUT = 28
     BIND_ABSTRACT = 29
     LOOK_AT_REPLACED = 30
+    OPEN_PIPE = 31
 
 
 class MountsHeader(ctypes.Structure):

@@ -23,6 +23,7 @@ from towline.pilot.files.coherence.deadlocks import Deadlocks
 from towline.pilot.files.coherence.exchange import MOST_EAGER_NODES, Exchange
 from towline.pilot.files.coherence.hub import Grant, Note, Probe, Probed, Revoke, Share, Shared
 from towline.pilot.files.coherence.locks import Locks
+from towline.pilot.files.coherence.pipe_users import PipeUsers
 from towline.pilot.files.coherence.token_holder import TokenHolder
 from towline.pilot.files.coherence.unlinked import Unlinked
 from towline.pilot.files.cuts.frozen import Cuts
@@ -45,6 +46,7 @@ from towline.pilot.files.replica.changes import (
     CountAnew,
     Dropped,
     FoundInMemory,
+    OpensPipe,
     ProgramNews,
     ReadOutside,
     Recalled,
@@ -120,6 +122,7 @@ class Workspace:
         self._locks = Locks(replica, exchange, OutsideLocks(replica, self._identities), tasks)
         self._deadlocks = Deadlocks(replica, exchange)
         self._claims = Claims(replica, exchange)
+        self._pipe_users = PipeUsers(context, replica, exchange)
         self._inputs = OutsideInputs(context, exchange)
         self._unlinked = Unlinked(replica, exchange, self._on_forgotten)
         file_table.set_changeable(self._outside.changeable)
@@ -139,6 +142,7 @@ class Workspace:
             Kind.LAY_OUT: functools.partial(lay_out_for, replica),
             **self._mending.handlers,
             **self._running.handlers,
+            **self._pipe_users.handlers,
             **Room(replica, cuts, self._unlinked).handlers,
             **self._content_requests.handlers,
             **TurnRequests(file_table, self._token, self._locks, self._deadlocks).handlers,
@@ -185,6 +189,7 @@ class Workspace:
             replica.uses.looks, replica.uses.reads = dict(files.tree.looks), dict(files.tree.reads)
             replica.uses.sights = files.tree.sights or replica.uses.sights
             replica.model.counted = CountedWrites(facts.counted)
+            self._pipe_users.first_slots = facts.pipe_slots
             replica.cleared.paths.update(files.tree.cleared)
             self._cuts.sought.earlier |= files.tree.sought
         if spec.restart_marker and context.node == 0:
@@ -452,6 +457,7 @@ class Workspace:
         facts = Facts(PART_VERSION, self._identities.exceptions(), self._raw_calls.admitted)
         facts.abandoned_names = sorted(self._outside.memory.abandoned)
         facts.outside = self._inputs.fingerprints if self._context.node == 0 else {}
+        facts.pipe_slots = dict(self._pipe_users.first_slots)
         return self._cuts.freeze(self._unlinked.unwanted(), facts)
 
     def thaw(self) -> None:
@@ -504,6 +510,8 @@ class Workspace:
             self._outside.memory.on_change(change, origin)
         elif isinstance(change, ReadOutside):
             self._inputs.compare(change)
+        elif isinstance(change, OpensPipe):
+            self._pipe_users.on_change(change)
         elif isinstance(change, Stuck):
             self._deadlocks.on_stuck(change, origin)
         elif isinstance(change, Claimed | Recalled | Released):
@@ -514,6 +522,7 @@ class Workspace:
         self._content.forget(file_id)
         self._locks.forget(file_id)
         self._running.forget(file_id)
+        self._pipe_users.forget(file_id)
 
     def _on_error(self, error: BaseException) -> None:
         if self._closed or error is self._reported:

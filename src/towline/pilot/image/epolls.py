@@ -82,4 +82,4 @@ def _is_used_up(events: int, file: OpenFile, image: RankImage, *, is_quiet: bool
         return False
     if file.kind == "socket":
         return image.sockets[file.number].peer is not None
-    return file.kind == "eventfd" or (file.kind == "pipe" and not events & select.EPOLLOUT)
+    return file.kind == "eventfd" or (file.kind in ("pipe", "named_pipe") and not events & select.EPOLLOUT)

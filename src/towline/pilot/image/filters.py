@@ -1,7 +1,9 @@
 """Lets the filters that a script leaves behind write their last lines, before all that it has left is killed.
 
-A *filter* is a process whose stdin is a pipe, such as the script's `tee`. It is waited for if its input has really
-ended. Behind `tail -f` the input would never end, and a program may take its end for the event that it awaits. So once
+A *filter* is a process that reads a named pipe, or any pipe as its stdin, such as the script's `tee`. It is waited for
+if its input has really ended.
+
+Behind `tail -f` the input would never end, and a program may take its end for the event that it awaits. So once
 the pipes are empty, all are killed together, as under a queue. Only standard text filters such as `grep` are spared,
 since they hold lines back and can do nothing but write them.
 """
@@ -19,6 +21,7 @@ from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 from towline.pilot.image.leftovers import POLL_S, let_catch_up, names_of, waits_on_pipe
+from towline.pilot.image.named_pipes import has_writer, read_by
 from towline.pilot.image.records import SavedFilters
 from towline.pilot.image.standard_tools import is_behind, is_copier, is_idle_tool, is_tail, is_text_filter, is_timed
 from towline.pilot.process import procfs
@@ -37,11 +40,14 @@ class _Input(NamedTuple):
 
 def _input_of(pid: int) -> _Input | None:
     with contextlib.suppress(OSError):
-        if stat.S_ISFIFO(os.stat(path := f"/proc/{pid}/fd/0").st_mode):
-            with open(os.open(path, os.O_RDONLY | os.O_NONBLOCK), "rb") as pipe:
+        if procfs.link(pid, "fd/0").startswith(b"pipe:"):
+            with open(os.open(f"/proc/{pid}/fd/0", os.O_RDONLY | os.O_NONBLOCK), "rb") as pipe:
                 (hang_ups := select.poll()).register(pipe, select.POLLHUP)
                 unread = int.from_bytes(fcntl.ioctl(pipe, termios.FIONREAD, bytes(4)), "little")
                 return _Input(os.fstat(pipe.fileno()).st_ino, bool(hang_ups.poll(0)), unread)
+    with contextlib.suppress(OSError):
+        if named := read_by(pid):  # it must not be opened, so its backlog is unknown
+            return _Input(named.st_ino, not has_writer(named, pid), 0)
     return None
 
 

@@ -7,6 +7,7 @@ wait that is too long: see `pilot/lead/linger.py`.
 import asyncio
 import contextlib
 import os
+import stat
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
@@ -78,7 +79,7 @@ def only_wait_for_idle_tools(pids: list[int]) -> bool:
 def waits_on_pipe(pid: int) -> bool:
     number, *arguments = procfs.read(pid, "syscall").split()
     is_reading = number in _READ_CALLS and procfs.table(pid, "status")[b"Threads"].strip() == b"1"
-    return is_reading and procfs.link(pid, f"fd/{int(arguments[0], 16)}").startswith(b"pipe:")
+    return is_reading and stat.S_ISFIFO(os.stat(f"/proc/{pid}/fd/{int(arguments[0], 16)}").st_mode)
 
 
 @dataclass

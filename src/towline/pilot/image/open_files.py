@@ -16,7 +16,7 @@ from typing import BinaryIO
 
 import msgspec
 
-from towline.pilot.image import epolls, event_files, sparse
+from towline.pilot.image import epolls, event_files, named_pipes, sparse
 from towline.pilot.image.cell_memory import CellMemory, Identity
 from towline.pilot.image.copies import MAX_COPY_BYTES
 from towline.pilot.image.paths import Roots
@@ -158,12 +158,21 @@ class OpenFiles:
             file.flags |= os.O_DIRECTORY * file.may_be_absent
             if place.root != "job":  # where the files library gives positions that hold on every node
                 file.offset = _directory_offset(handle, file.offset, path)
-        elif path.startswith(b"pipe:"):
+        elif path.startswith(b"pipe:") or (stat.S_ISFIFO(found.st_mode) and place.root == "job"):
+            if place.root and (found.st_nlink > 1 or path.endswith(procfs.DELETED)):
+                place = self.roots.place_of_unlinked(*identity(found)) or place  # the same for all who have it
+            if place.root and file.flags & os.O_PATH:  # it is neither a reader nor a writer
+                file.place = place
+                return
             if file.flags & os.O_DIRECT:
                 raise UnknownState("has a pipe in packet mode. Make it without O_DIRECT")
             file.kind, file.number = "pipe", self._pipe_numbers.setdefault(identity(found), len(self.pipes))
             if file.number == len(self.pipes):
                 self.pipes.append(_peek(handle))
+            if place.root:
+                file.kind, file.place = "named_pipe", place
+                with remote.session():
+                    file.offset = int(named_pipes.is_hung_up(remote.borrow(fd)))
         elif path == b"anon_inode:[eventfd]":
             fields = procfs.table(pid, f"fdinfo/{fd}")
             file.kind, file.number = "eventfd", int(fields[b"eventfd-count"], 16)
@@ -278,16 +287,27 @@ def _directory_offset(handle: str, offset: int, path: bytes) -> int:
 
 def _peek(handle: str) -> Pipe:
     """Failing a copy, it empties the pipe and fills it again, which an epoll takes for a new edge."""
-    fd = os.open(handle, os.O_RDWR | os.O_NONBLOCK)
+    fd = _open_despite_mode(handle, os.O_RDONLY)
     try:
         capacity_bytes = fcntl.fcntl(fd, fcntl.F_GETPIPE_SZ)
         size_bytes = int.from_bytes(fcntl.ioctl(fd, termios.FIONREAD, bytes(4)), "little")
         data = _copy_of(fd, capacity_bytes) if size_bytes else b""
         if len(data) < size_bytes:
-            os.write(fd, data := os.read(fd, capacity_bytes))
+            with open(_open_despite_mode(handle, os.O_WRONLY), "wb", buffering=0) as writer:
+                writer.write(data := os.read(fd, capacity_bytes))
         return Pipe(capacity_bytes=capacity_bytes, data=data)
     finally:
         os.close(fd)
+
+
+def _open_despite_mode(pipe: str, access: int) -> int:
+    with contextlib.suppress(PermissionError):
+        return os.open(pipe, access | os.O_NONBLOCK)
+    os.chmod(pipe, (mode := os.stat(pipe).st_mode) | stat.S_IRUSR | stat.S_IWUSR)
+    try:
+        return os.open(pipe, access | os.O_NONBLOCK)
+    finally:
+        os.chmod(pipe, mode)
 
 
 def _copy_of(pipe: int, capacity_bytes: int) -> bytes:

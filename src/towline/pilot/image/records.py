@@ -109,6 +109,7 @@ class OpenFile(Record):
         "kernel",
         "unnamed",
         "pipe",
+        "named_pipe",
         "socket",
         "eventfd",
         "epoll",
@@ -117,7 +118,7 @@ class OpenFile(Record):
         "inotify",
     ]
     flags: int
-    offset: int = 0  # for a directory, -1 stands for its end; a timerfd's count of expiries
+    offset: int = 0  # for a directory, -1 stands for its end; a timerfd's count of expiries; 1 for a hung-up pipe
     place: Place | None = None
     # Which of stdio, or of the rank's pipes, sockets or unnamed files; an eventfd's count; a timerfd's clock; a pidfd's
     # pid; 1 for an epoll that has no event waiting.

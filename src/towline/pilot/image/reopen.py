@@ -18,7 +18,7 @@ from pathlib import Path
 from typing import BinaryIO
 
 from towline.pilot.fence import NoFence
-from towline.pilot.image import epolls, event_files
+from towline.pilot.image import epolls, event_files, named_pipes
 from towline.pilot.image.paths import Roots
 from towline.pilot.image.records import (
     CannotRestore,
@@ -49,18 +49,23 @@ def reopen_all(
     unnamed: Sequence[BinaryIO],
     host_pids: Mapping[int, int],
     writable: WritableFiles,
+    shared: Mapping[int, int],
 ) -> None:
+    """`shared` has the descriptors, by index in `image.files`, that were made for all of the node's ranks at once."""
     users: dict[int, list[tuple[RemoteProcess, Descriptor]]] = {}
     for remote, descriptors in processes:
         for descriptor in descriptors:
             users.setdefault(descriptor.file, []).append((remote, descriptor))
     with contextlib.ExitStack() as stack:
-        pipes = [stack.enter_context(_refill(pipe)) for pipe in image.pipes]
+        plain = {file.number for file in image.files if file.kind == "pipe"}
+        pipes = {number: stack.enter_context(_refill(image.pipes[number])) for number in plain}
         sockets = [stack.enter_context(end) for end in reconnect(image.sockets)]
         for index, file in enumerate(image.files):
             path = b""
             if file.kind == "pipe" or file.kind == "unnamed":
-                path = b"/proc/self/fd/%d" % (pipes if file.kind == "pipe" else unnamed)[file.number].fileno()
+                path = (
+                    b"/proc/self/fd/%d" % (pipes[file.number] if file.kind == "pipe" else unnamed[file.number]).fileno()
+                )
             elif file.place:
                 path = copies[file.place.path] if file.kind == "copy" else roots.path(file.place)
             if file.may_be_absent and not roots.fence.may_write(path):
@@ -68,7 +73,9 @@ def reopen_all(
             elif file.may_be_absent:
                 here = roots.fence.on_node(path)
                 path = path if (found := _make_again(file, here, unnamed, writable, stack)) == here else found
-            if file.kind == "socket":
+            if index in shared:
+                fd = os.dup(shared[index])
+            elif file.kind == "socket":
                 fd = sockets[file.number].detach()
                 os.set_blocking(fd, not file.flags & os.O_NONBLOCK)
             elif file.kind == "inotify":
@@ -100,6 +107,10 @@ def reopen_all(
         for descriptor in descriptors:
             for lock in descriptor.locks:
                 _take(remote, descriptor.number, lock)
+
+
+def reopen_named_pipes(images: Mapping[int, RankImage], roots: Roots) -> dict[int, named_pipes.Opened]:
+    return named_pipes.reopen(images, lambda at, flags: open_despite_modes(roots.path(at), flags, roots.fence), _fill)
 
 
 def _listen(remote: RemoteProcess, fd: int, address: bytes) -> None:
@@ -159,19 +170,23 @@ def _refill(pipe: Pipe) -> BinaryIO:
     """Open for both reading and writing, so that each description of the pipe can be opened through it."""
     read_end, write_end = os.pipe2(os.O_CLOEXEC | os.O_NONBLOCK)
     try:
-        most_bytes = int(Path("/proc/sys/fs/pipe-max-size").read_text())
-        for capacity_bytes in (pipe.capacity_bytes, min(pipe.capacity_bytes, most_bytes)):
-            with contextlib.suppress(PermissionError):  # an account that has many pipes gets only small ones
-                fcntl.fcntl(write_end, fcntl.F_SETPIPE_SZ, capacity_bytes)
-                break
-        if os.write(write_end, pipe.data) != len(pipe.data):
-            if len(pipe.data) > most_bytes:
-                raise CannotRestore("a pipe's contents do not fit this node's limit, fs.pipe-max-size")
-            raise NodeIsBusy("a pipe's contents do not fit while the account is over fs.pipe-user-pages-soft here")
+        _fill(write_end, pipe)
         return open(f"/proc/self/fd/{write_end}", "r+b", buffering=0)
     finally:
         os.close(read_end)
         os.close(write_end)
+
+
+def _fill(write_end: int, pipe: Pipe) -> None:
+    most_bytes = int(Path("/proc/sys/fs/pipe-max-size").read_text())
+    for capacity_bytes in (pipe.capacity_bytes, min(pipe.capacity_bytes, most_bytes)):
+        with contextlib.suppress(PermissionError):  # an account that has many pipes gets only small ones
+            fcntl.fcntl(write_end, fcntl.F_SETPIPE_SZ, capacity_bytes)
+            break
+    if os.write(write_end, pipe.data) != len(pipe.data):
+        if len(pipe.data) > most_bytes:
+            raise CannotRestore("a pipe's contents do not fit this node's limit, fs.pipe-max-size")
+        raise NodeIsBusy("a pipe's contents do not fit while the account is over fs.pipe-user-pages-soft here")
 
 
 def _open(file: OpenFile, path: bytes, stdio: Sequence[int], pid: int, fence: NoFence) -> int:

@@ -23,7 +23,7 @@ from towline.pilot.image.filling import WINDOWS_FD, Filling, Windows, filling_fo
 from towline.pilot.image.paths import Roots
 from towline.pilot.image.rank_parent import RankParent
 from towline.pilot.image.records import IMAGE_VERSION, CannotRestore, NodeImages, Place, ProcessState, RankImage, decode
-from towline.pilot.image.reopen import reopen_all
+from towline.pilot.image.reopen import reopen_all, reopen_named_pipes
 from towline.pilot.image.restorers import Restorer, stack_bytes_of, start_restorers
 from towline.pilot.image.shared_memory import SharedMemoryNames
 from towline.pilot.image.sharing import stretches_in_common
@@ -133,6 +133,7 @@ class Restoration:
     _of_cells: dict[Holder, BinaryIO] = field(default_factory=dict)
     _making: asyncio.Lock = field(default_factory=asyncio.Lock)
     _cells_stack: contextlib.ExitStack = field(default_factory=contextlib.ExitStack)
+    _shared: dict[int, dict[int, int]] = field(default_factory=dict)  # by rank, as for `reopen_all`
     _windows: Windows = field(default_factory=Windows)
     _fetching: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(_CHUNKS_AT_ONCE))
 
@@ -143,6 +144,9 @@ class Restoration:
         while self._restorers:
             self._restorers.popitem()[1].remote.dismiss()
         self.writable.close()
+        while self._shared:
+            for fd in self._shared.popitem()[1].values():
+                os.close(fd)
         self._cells_stack.close()
 
     async def begin(self, stdio: Mapping[int, Sequence[int]]) -> None:
@@ -159,6 +163,10 @@ class Restoration:
             except OSError as error:
                 raise CannotRestore(f"rank {ranks[0]} could not be rebuilt: {error}") from error
             self._restorers.update(zip(ranks, started, strict=True))
+        try:
+            self._shared = reopen_named_pipes(self.images, self.roots)
+        except OSError as error:
+            raise CannotRestore(f"a named pipe could not be opened again: {error}") from error
 
     async def restore(self, rank: int, image: RankImage, stdio: Sequence[int]) -> Restored:
         try:
@@ -186,9 +194,9 @@ class Restoration:
             pids.publish(self.context.run_dir, rank)
             descriptors = [(remotes[known], state.descriptors) for known, state in states.items()]
             await self.roots.expect_reopening(image.files)
-            host_pids = {known: remote.pid for known, remote in remotes.items()}
+            host_pids, shared = {known: remote.pid for known, remote in remotes.items()}, self._shared[rank]
             await self._run(
-                reopen_all, image, descriptors, stdio, self.roots, copies, unnamed, host_pids, self.writable
+                reopen_all, image, descriptors, stdio, self.roots, copies, unnamed, host_pids, self.writable, shared
             )
             for number, status in image.shared_memory_status.items():
                 if not _borrowed_name(image, number):

@@ -18,7 +18,7 @@ from towline.store.tree import MAX_NAME_BYTES, Directory, Entry, Extent, File, H
 NO_WRITER = -1
 _MOST_PAGE_BYTES = 1 << 30
 _NAME = re.compile(rb"(?!\.\.?\Z)[^/\0]{1,%d}" % MAX_NAME_BYTES)
-_KINDS = (stat.S_IFREG, stat.S_IFDIR, stat.S_IFLNK)
+_KINDS = (stat.S_IFREG, stat.S_IFDIR, stat.S_IFLNK, stat.S_IFIFO)
 
 _T = TypeVar("_T")
 _Count = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]

@@ -47,7 +47,7 @@ class StoredPage(msgspec.Struct, array_like=True, gc=False):
 
 class PagedTree(Versioned):
     directories: list[StoredPage] = []
-    files: list[StoredPage] = []  # and symbolic links
+    files: list[StoredPage] = []  # and symbolic links, and named pipes
     shares: list[StoredPage] = []
     paths: SubmitterPaths | None = None
     cleared: list[bytes] = []  # see pilot/files/replica/cleared.py
@@ -105,10 +105,11 @@ class Pages:
             yield page, records
 
     def listing(self) -> Listing:
+        """Without named pipes, which only a running job has any use for."""
         children: dict[int, dict[bytes, Record]] = defaultdict(dict)
         for _, records in self.whole():
             for record in records:
-                for parent, name in record.links:
+                for parent, name in () if stat.S_ISFIFO(record.mode) else record.links:
                     if children[parent].setdefault(name, record) is not record:
                         raise invalid(f"invalid saved files: {name!r} appears twice")
         tops = children.pop(ROOT, {})

@@ -5,6 +5,7 @@ import contextlib
 import fcntl
 import itertools
 import os
+import stat
 from collections.abc import Callable
 
 from towline.host.clock import now_s
@@ -14,6 +15,7 @@ from towline.pilot.files.coherence.exchange import Exchange
 from towline.pilot.files.replica.changes import ShortOfRoom
 from towline.pilot.files.replica.disk import is_in_use, is_open_elsewhere
 from towline.pilot.files.replica.model import MOST_NAMELESS_INPUT_BYTES, is_changed_input, unlinked_name
+from towline.pilot.files.replica.processes import pipes_open_in, processes_in
 from towline.pilot.files.replica.replica import Replica
 from towline.store.paged.names import UNLINKED
 
@@ -103,13 +105,23 @@ class Unlinked:
         self._cutting = False
 
     async def _drop(self, files: set[int], interrupted: Callable[[], bool]) -> None:
-        for count, file_id in enumerate(files - self._dropped_here - self._changed_inputs()):
+        files = files - self._dropped_here - self._changed_inputs()
+        for count, file_id in enumerate(files - self._open_pipes(files)):
             if count % _FILES_PER_TURN == _FILES_PER_TURN - 1:
                 await asyncio.sleep(0)
             if not await self._is_open(file_id) and not interrupted() and file_id not in self._dropped_here:
                 self._dropped_here.add(file_id)
                 self._note_unkept(file_id)
                 self._exchange.report_dropped(file_id) if self._exchange.nodes > 1 else self.on_dropped(file_id)
+
+    def _open_pipes(self, files: set[int]) -> set[int]:
+        """No lease can be taken on a named pipe. It looks twice, as a process may hand one to a new child and end."""
+        replica = self._replica
+        inodes = filter(None, map(replica.model.inodes.get, files if replica.file_table.header.has_pipes else ()))
+        if not any(stat.S_ISFIFO(inode.mode) for inode in inodes):
+            return set()
+        processes = (process for _ in range(2) for process in processes_in(bytes(replica.root)))
+        return {replica.id_of(pipe) or 0 for process in processes for pipe, _ in pipes_open_in(process)}
 
     def _changed_inputs(self) -> set[int]:
         """These go into the output, since the submitter may have a hard link to one. The smallest come first."""

@@ -156,7 +156,7 @@ class _Layout:
             if is_deferred:
                 slots.append(NO_SLOT)
             else:
-                slots.append(next(made) if stat.S_ISREG(record.mode) else self._make_symlink(record))
+                slots.append(next(made) if stat.S_ISREG(record.mode) else self._make_link_or_pipe(record))
             if record.pieces:
                 self._note_content(record)
             if len(record.links) > 1:
@@ -166,7 +166,7 @@ class _Layout:
         is_missing = [bool(record.pieces) for record in making.records]
         self._replica.idle.add(making.page.payload, making.page.ids, slots, is_missing)
 
-    def _make_symlink(self, record: Record) -> int:
+    def _make_link_or_pipe(self, record: Record) -> int:
         replica = self._replica
         replica.place(replica.records.inode_of(record), self._name(record.id, *record.links[0]))
         return replica.slots.pop(record.id)

@@ -37,6 +37,7 @@ class Facts(Versioned):
     earlier: Earlier = msgspec.field(default_factory=Earlier)
     stand_ins: list[int] = []  # as in `Model`
     counted: SavedWrites | None = None  # see `counted_writes.py`
+    pipe_slots: dict[int, int] = {}  # see `PipeUsers`
 
 
 class Part(Versioned):

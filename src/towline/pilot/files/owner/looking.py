@@ -116,7 +116,8 @@ class Looking:
 
     async def _open(self, inode: Inode, request: ReadFile, caller: Caller) -> FilePiece:
         if not stat.S_ISREG(inode.mode):
-            raise Refusal(f"{readable(request.path)} is a directory", "no_such_file")
+            kind = "named pipe" if stat.S_ISFIFO(inode.mode) else "directory"
+            raise Refusal(f"{readable(request.path)} is a {kind}", "no_such_file")
         self._let_go(caller)
         with contextlib.ExitStack() as holding:
             changed = holding.enter_context(self._watching(inode))

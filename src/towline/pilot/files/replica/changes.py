@@ -145,6 +145,12 @@ class ReadOutside(_Change):
     fingerprint: bytes
 
 
+class OpensPipe(_Change):
+    """A process on the sender, in this slot, is about to open the named pipe."""
+
+    slot: int
+
+
 class Stuck(_Change):
     """A process on the sender still waits for an fcntl lock on this file. A lock is (file, start, end, exclusive)."""
 
@@ -156,7 +162,7 @@ class Stuck(_Change):
 
 NameChange = Created | Linked | Removed | Renamed
 ContentChange = Wrote | Resized | Touched
-_AboutOutside = ReadOutside | SoughtInMemory | FoundInMemory | Echo | ProgramNews
+_AboutOutside = ReadOutside | SoughtInMemory | FoundInMemory | Echo | ProgramNews | OpensPipe
 _AboutClaims = Claimed | Recalled | Released | Wanted
 Change = NameChange | ContentChange | _AboutClaims | Dropped | CountAnew | ShortOfRoom | Stuck | _AboutOutside
 

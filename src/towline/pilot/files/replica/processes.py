@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import stat
 from collections.abc import Iterator
 
 
@@ -11,6 +12,17 @@ def processes_in(root: bytes) -> Iterator[bytes]:
         with contextlib.suppress(OSError):  # another user's, or it has ended
             if os.readlink(process + b"/fd/800") == root:
                 yield process
+
+
+def pipes_open_in(process: bytes) -> list[tuple[os.stat_result, bool]]:
+    """Each with whether it is open for writing."""
+    found = []
+    with contextlib.suppress(OSError):
+        for link in (process + b"/fd/" + name for name in os.listdir(process + b"/fd")):
+            with contextlib.suppress(OSError):
+                if stat.S_ISFIFO((status := os.stat(link)).st_mode):
+                    found.append((status, bool(os.lstat(link).st_mode & stat.S_IWUSR)))
+    return found
 
 
 def shared_mappings(process: bytes, root: bytes) -> list[tuple[int, int, int, bytes]]:

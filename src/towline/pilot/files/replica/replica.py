@@ -383,6 +383,9 @@ class Replica:
         else:
             if stat.S_ISDIR(inode.mode):
                 os.mkdir(path, dir_fd=at)
+            elif stat.S_ISFIFO(inode.mode):
+                self.file_table.header.has_pipes = True
+                os.mkfifo(path, dir_fd=at)
             else:
                 self.file_table.note_link(os.path.basename(path), text := self.mounts.link_on_disk(inode.target))
                 os.symlink(text, path, dir_fd=at)
@@ -391,10 +394,10 @@ class Replica:
         self.show(inode)
 
     def set_attributes(self, inode: Inode, path: bytes) -> None:
-        """On the disk, of a directory or a symbolic link."""
-        if is_directory := stat.S_ISDIR(inode.mode):  # the working directory is reached through a link
+        """On the disk, of any but a regular file."""
+        if has_mode := not stat.S_ISLNK(inode.mode):  # the working directory is reached through a link
             os.chmod(path, stat.S_IMODE(inode.mode), dir_fd=self.root_fd)
-        os.utime(path, ns=(time.time_ns(), inode.mtime_ns), dir_fd=self.root_fd, follow_symlinks=is_directory)
+        os.utime(path, ns=(time.time_ns(), inode.mtime_ns), dir_fd=self.root_fd, follow_symlinks=has_mode)
 
     async def apply_touch(self, change: Touched) -> None:
         if (inode := self.model.inodes.get(change.id)) is None:

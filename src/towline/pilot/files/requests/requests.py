@@ -28,6 +28,7 @@ from towline.pilot.files.outside.outside import program_names
 from towline.pilot.files.replica.replica import Replica
 from towline.pilot.files.tracing.guard import Guard
 from towline.pilot.run_directory import RunPath
+from towline.protocol.levels import Since
 
 log = logging.getLogger(__name__)
 
@@ -148,6 +149,8 @@ class Requests:
         path, most_files = self._replica.model.path(request.file_id), self._replica.file_table.header.most_files
         if code == errno.ENODEV and request.end == _TRIAL_FILE_BYTES:
             self._context.note(_NO_SHARED_MAPPINGS)
+        elif code == errno.EPERM and self._context.launch.level >= Since.NAMED_PIPES:
+            self._context.fail(f"the program made a device in {readable(path)}, which can neither move nor span nodes.")
         elif code != errno.EPERM or _FALL_BACK_ON_PIPES.isdisjoint(program_names(request.thread)):
             self._context.fail(text.format(readable(path), most_files))
         return -code
