@@ -3,14 +3,17 @@
 import asyncio
 import contextlib
 import os
+from collections import Counter, defaultdict
 
 import pytest
 
 from tests.support.stores import Stores
 from towline.pilot.node import sharing
 from towline.pilot.node.peer_connections import PeerConnections
-from towline.protocol.store import JoinChains
+from towline.protocol.store import Hold, JoinChains, Locate
+from towline.protocol.transfers import Urgency
 from towline.store.api import StoreError, digest_of
+from towline.store.remote import Server
 from towline.store.server import reader_chains
 
 DATA = os.urandom(1_000_000)
@@ -21,7 +24,8 @@ class Node:
     def __init__(self, stores, number, memory_bytes):
         self._network, self.store_reads = stores.network("proxy", "a"), 0
         self._connections = PeerConnections(self._network)
-        self.chunks = sharing.SharedChunks(stores.client("a"), memory_bytes, self._connections)
+        self.store = stores.client("a")
+        self.chunks = sharing.SharedChunks(self.store, memory_bytes, self._connections)
         self.chunks.address = f"unix:run/node-{number}"
 
     async def listen(self):
@@ -37,10 +41,14 @@ class Node:
 
 
 @pytest.fixture
-async def add_node(tmp_path, monkeypatch):
+def patient_nodes(monkeypatch):
     monkeypatch.setattr(sharing, "_SILENCE_S", 600)  # so that a busy machine sends no node to the store
     monkeypatch.setattr(sharing, "_PATIENCE_S", 600)
     monkeypatch.setattr("towline.store.remote.Server.promptly", lambda server, call, *_: call)
+
+
+@pytest.fixture
+async def add_node(tmp_path, patient_nodes):
     async with Stores(tmp_path, ["a"], servers=1, lease_s=600) as stores, contextlib.AsyncExitStack() as stack:
         nodes = []
 
@@ -111,3 +119,31 @@ def test_a_chain_is_bounded_keeps_to_its_site_and_forgets_old_nodes(monkeypatch)
     assert join("later") == str(2 * most - 1)
     clock[0] += 3600
     assert join("much later") is None
+
+
+@pytest.mark.parametrize(("node_limit", "groups"), [(3 * 128, 3), (10_000, 4)])
+async def test_at_a_wide_site_each_server_hears_only_from_one_group_and_from_the_first_of_each_chain(
+    tmp_path, monkeypatch, patient_nodes, node_limit, groups
+):
+    async with Stores(tmp_path, ["a"], servers=4, lease_s=600) as stores, contextlib.AsyncExitStack() as stack:
+        writer = stores.client("a").writer("a", Hold.of_upload("small"))
+        small = await writer.put(b"a small chunk")
+        await writer.sync()
+        callers, ask = defaultdict(set), Server._ask
+
+        def noting_ask(server, call, *more, **options):
+            if server._network.identity.role == "proxy":
+                callers[type(call.request)].add((server._network, server.index))
+            return ask(server, call, *more, **options)
+
+        monkeypatch.setattr(Server, "_ask", noting_ask)
+        for number in range(12):
+            node = Node(stores, number, 1 << 30)
+            stack.enter_context(await node.listen())
+            stack.push_async_callback(node.chunks.close)
+            fleet = node.store._fleet
+            fleet.pack_key, fleet.network.deployment.sites["a"].node_limit = f"{number:08x}", node_limit
+            reader = node.store.node_reader(["a"], Urgency.RESTART, node.chunks.get)
+            assert bytes(await reader.get(small)) == b"a small chunk"
+        assert sorted(Counter(index for _, index in callers[JoinChains]).values()) == [12 // groups] * groups
+        assert len(callers[Locate]) == groups

@@ -103,9 +103,9 @@ class StoreClient:
         return NearestReader(self._fleet, sites, self._searching, urgency, self._update_servers, share)
 
     async def join_chains(self, chunks: Sequence[Digest], address: str) -> dict[Digest, str]:
-        """As `JoinChains`. All of a site's nodes ask the same server. After any trouble this node begins each chain."""
+        """As `JoinChains`. After any trouble this node begins each chain."""
         with contextlib.suppress(StoreError):
-            server = self._fleet.ranked(self.nearest_site(), "chains")[0]
+            server = self._fleet.chain_keeper(self.nearest_site())
             request = JoinChains(digests=list(chunks), address=address)
             return dict(await server.promptly(server.call(request, dict[Digest, str])))
         return {}

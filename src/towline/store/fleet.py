@@ -34,6 +34,7 @@ from towline.store.watching import watch_servers
 from towline.store.wire import MAX_CHUNKS, Chunks
 
 _RETRY_EVERY_S = 0.25
+_NODES_PER_CROWD = 128  # a server takes so many dials in a fraction of a second
 _SLOW_LAG_S, _SLOW_FACTOR = 0.2, 4
 _UNSHARED_S = 60.0  # until a node looks again for a server's directory
 _DISK_THREADS = 24
@@ -126,6 +127,16 @@ class Fleet:
             return server.is_suspect(), server.is_hung(), self.is_slow(server), luck
 
         return sorted(servers, key=rank) if len(servers := self.servers(site)) > 1 else servers[:]
+
+    def crowds(self) -> int:
+        """Into how many groups this site's nodes divide to pass chunks on, so that no one server is dialled by all."""
+        site = self.network.deployment.sites.get(self.network.identity.site)
+        return math.ceil(site.node_limit / _NODES_PER_CROWD) if site else 1
+
+    def chain_keeper(self, site: str) -> Server:
+        """The server that lines up the readers of this node's group."""
+        keepers = self.ranked(site, "chains")[: self.crowds()]
+        return keepers[int(self.pack_key, 16) % len(keepers)]
 
     def is_slow(self, server: Server) -> bool:
         """Whether the server is much slower than another of its site. When all are slow, none is avoided."""

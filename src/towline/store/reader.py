@@ -69,11 +69,21 @@ class NearestReader:
                 return await self._fleet.patiently(lambda: read_in_place(self._fleet, chunk))
         if self._direct and not is_manifest and (data := await self._direct.get(chunk)) is not None:
             return data
-        holder = await self._locator.find(chunk) if self._locates else None
-        self._locator.forget(chunk)
+        if self._share and self._fleet.crowds() > 1 and await self._is_worth_sharing(None):
+            # Hundreds may want it at once, and a look for its holder asks every server. Only a chain's first looks.
+            return await self._share(chunk, lambda: self._find_and_read(chunk))
+        holder = await self._find(chunk)
         if self._share and await self._is_worth_sharing(holder):
             return await self._share(chunk, lambda: self._from_servers(chunk, holder))
         return await self._from_servers(chunk, holder)
+
+    async def _find(self, chunk: Digest) -> Holder | None:
+        holder = await self._locator.find(chunk) if self._locates else None
+        self._locator.forget(chunk)
+        return holder
+
+    async def _find_and_read(self, chunk: Digest) -> Data:
+        return await self._from_servers(chunk, await self._find(chunk))
 
     async def _is_worth_sharing(self, holder: Holder | None) -> bool:
         if self._direct and await self._direct.is_possible():
