@@ -62,6 +62,7 @@ struct cursor { /* the frame that is being read or written */
 extern struct peer {
     struct queue sends;
     struct queue posted_parcels, unexpected_parcels;
+    struct queue posted_tagged, unexpected_tagged;
     struct cursor out, in;
     bool writing, busy, owes_now;
     int next_busy;
@@ -111,6 +112,20 @@ void owe(int peer, int64_t *account, int64_t bytes);
 /* Writes what has been held up. True if anything moved. */
 bool messages_write(void);
 bool messages_are_held_up(void);
+
+/* matching.c */
+/* The oldest tagged message that no receive has taken, of any peer. The others follow by `newer`. */
+struct op *oldest_unexpected(void);
+void add_unexpected(struct op *message);
+/* The oldest message that the receive would take, or null. */
+struct op *find_unexpected(const struct op *receive);
+struct op *pull_unexpected(struct op *message);
+void add_posted(struct op *receive);
+/* These two take out the oldest such receive, or return null. */
+struct op *pull_posted_for(const struct op *message);
+struct op *pull_posted_by_context(void *context);
+struct op *pull_by_context(struct queue *queue, void *context);
+bool matches(const struct op *receive, const struct op *message);
 
 /* receiving.c */
 /* Makes room for senders that have been held back for long. */

@@ -1,25 +1,11 @@
-/* Reads frames from the streams, matches messages with receives, and widens senders' windows. */
+/* Reads frames from the streams, gives messages to their receives, and widens senders' windows. */
 #include "messages.h"
 
 enum { REVIEWS_PER_RELIEF = 10 };
-static struct queue posted[2], unexpected[2]; /* indexed by whether they are tagged */
 static struct queue withdrawn;
 static size_t small_offers;
 static bool has_matched; /* since the last review of who is held back */
 static int idle_reviews; /* of long offers, since the last match */
-
-static struct queue *posted_like(const struct op *op) {
-    return op->flags & IS_PARCEL ? &peers[op->peer].posted_parcels : &posted[!!(op->flags & FI_TAGGED)];
-}
-
-static struct queue *unexpected_like(const struct op *op) {
-    return op->flags & IS_PARCEL ? &peers[op->peer].unexpected_parcels : &unexpected[!!(op->flags & FI_TAGGED)];
-}
-
-static bool matches(const struct op *receive, const struct op *message) {
-    return (receive->peer == ANY_PEER || receive->peer == message->peer) &&
-           !((receive->tag ^ message->tag) & ~receive->ignore);
-}
 
 static bool is_small_offer(const struct op *message) {
     return message->kind == OFFER && (int64_t)message->size <= limits.small_bytes;
@@ -107,8 +93,9 @@ static bool make_room_for(struct op *offer) {
 }
 
 /* Returns how many of the bytes are left. */
-static int64_t buffer_offers(struct queue *queue, int64_t bytes) {
-    for (struct op *message = queue->head; message && bytes > 0; message = message->next) {
+static int64_t buffer_offers(struct op *oldest, int64_t bytes) {
+    for (struct op *message = oldest; message && bytes > 0;
+         message = message->flags & IS_PARCEL ? message->next : message->newer) {
         if (!is_small_offer(message)) continue;
         bytes -= message->size + OVERHEAD_BYTES;
         widen_window(message->peer, message->size);
@@ -123,9 +110,9 @@ static void relieve(void) {
     bytes = affordable_relief(bytes + limits.relief_bytes);
     limits.max_window_bytes += bytes;
     limits.growth_bytes += bytes;
-    int64_t left = buffer_offers(&unexpected[true], bytes);
+    int64_t left = buffer_offers(oldest_unexpected(), bytes);
     for (struct peer *peer = peers; peer < peers + node->ranks + spawned_met; peer++) {
-        left = buffer_offers(&peer->unexpected_parcels, left);
+        left = buffer_offers(peer->unexpected_parcels.head, left);
         if (peer->held_ns) peer->held_ns = 0;
     }
 }
@@ -156,8 +143,8 @@ static void review_long_offers(void) {
     reviewed_ns = now_ns();
     if (++idle_reviews < REVIEWS_PER_RELIEF) return;
     int64_t used = 0, for_deadlock = affordable_long_buffer(2), for_circle = affordable_long_buffer(4);
-    for (struct op *message = unexpected[true].head; message; message = message->next) used += message->room;
-    for (struct op *message = unexpected[true].head; message; message = message->next) {
+    for (struct op *message = oldest_unexpected(); message; message = message->newer) used += message->room;
+    for (struct op *message = oldest_unexpected(); message; message = message->newer) {
         if (message->kind != OFFER || is_small_offer(message) || !message->blocks_sender) continue;
         bool may_close_circle = sending_to >= 0 && (message->peer > own_id()) == (sending_to > own_id());
         int64_t room = depends_on(message->peer) ? for_deadlock : may_close_circle ? for_circle : 0;
@@ -171,7 +158,7 @@ static void review_long_offers(void) {
  * counts as stuck while this process polls and gets no nearer to the end of what that sender has sent. */
 void messages_relieve(void) {
     static int64_t reviewed_ns;
-    if ((sending_to >= 0 || needed_count) && unexpected[true].head && long_buffer_bytes()) review_long_offers();
+    if ((sending_to >= 0 || needed_count) && oldest_unexpected() && long_buffer_bytes()) review_long_offers();
     if (!small_offers) return flood_has_ended();
     int64_t review_ns = limits.stuck_ns / REVIEWS_PER_RELIEF;
     if ((uint64_t)(now_ns() - reviewed_ns) < (uint64_t)review_ns) return; /* a move changes the clock */
@@ -210,10 +197,8 @@ static struct op *message_begins(int index, const struct frame *frame) {
     count_offer(message, 1);
     if (frame->kind == EAGER) peers[index].is_in_burst = false;
     bool has_room = frame->kind == OFFER && !frame->is_lent && make_room_for(message);
-    struct queue *receives = posted_like(message);
-    for (struct op **at = &receives->head; *at; at = &(*at)->next) {
-        if (!matches(*at, message)) continue;
-        struct op *receive = pull(receives, at);
+    struct op *receive = pull_posted_for(message);
+    if (receive) {
         match(message, receive);
         pool_free(receive, sizeof *receive);
         return message;
@@ -222,7 +207,7 @@ static struct op *message_begins(int index, const struct frame *frame) {
         op_own_buffer(message);
     else if (has_room)
         buffer_offer(message);
-    push(unexpected_like(message), message);
+    add_unexpected(message);
     return message;
 }
 
@@ -333,15 +318,15 @@ void stream_read(int index, const char *bytes, size_t length) {
 /* Receives */
 
 /* FI_PEEK reports a message and leaves it; with FI_CLAIM it is set aside in the context, for a later FI_CLAIM. */
-static void peek(const struct op *receive, struct op **at) {
-    struct op *report = op_copy(*at ? *at : receive);
+static void peek(const struct op *receive, struct op *message) {
+    struct op *report = op_copy(message ?: receive);
     report->context = receive->context;
     report->flags |= receive->flags | FI_COMPLETION;
     report->owns_buffer = false;
     report->room = report->size;
-    report->error = *at ? 0 : FI_ENOMSG;
+    report->error = message ? 0 : FI_ENOMSG;
     op_complete(report);
-    if (*at && receive->flags & FI_CLAIM) *(struct op **)receive->context = pull(&unexpected[true], at);
+    if (message && receive->flags & FI_CLAIM) *(struct op **)receive->context = pull_unexpected(message);
 }
 
 void message_receive(const struct op *receive) {
@@ -352,23 +337,16 @@ void message_receive(const struct op *receive) {
     if ((receive->flags & (FI_PEEK | FI_CLAIM)) == FI_CLAIM) {
         match(*(struct op **)receive->context, receive);
     } else {
-        struct op **at = &unexpected_like(receive)->head;
-        while (*at && !matches(receive, *at)) at = &(*at)->next;
-        if (receive->flags & FI_PEEK) return peek(receive, at);
-        if (!*at) return push(posted_like(receive), op_copy(receive));
-        match(pull(unexpected_like(receive), at), receive);
+        struct op *message = find_unexpected(receive);
+        if (receive->flags & FI_PEEK) return peek(receive, message);
+        if (!message) return add_posted(op_copy(receive));
+        match(pull_unexpected(message), receive);
     }
     messages_write();
 }
 
-static struct op *pull_by_context(struct queue *queue, void *context) {
-    for (struct op **at = &queue->head; *at; at = &(*at)->next)
-        if ((*at)->context == context) return pull(queue, at);
-    return NULL;
-}
-
 static struct op *pull_unmatched(void *context) {
-    return pull_by_context(&withdrawn, context) ?: pull_by_context(&posted[true], context) ?: pull_by_context(&posted[false], context);
+    return pull_by_context(&withdrawn, context) ?: pull_posted_by_context(context);
 }
 
 bool message_withdraw(void *context) {
@@ -388,10 +366,9 @@ bool message_cancel(void *context) {
 
 void messages_discard(const struct op *receive) {
     static struct receipt unread; /* a parcel gives no completion */
-    for (struct op **at = &unexpected[true].head; *at;) {
-        if (matches(receive, *at))
-            match(pull(&unexpected[true], at), &(struct op){.context = &unread, .flags = IS_PARCEL});
-        else
-            at = &(*at)->next;
+    for (struct op *message = oldest_unexpected(), *newer; message; message = newer) {
+        newer = message->newer;
+        if (matches(receive, message))
+            match(pull_unexpected(message), &(struct op){.context = &unread, .flags = IS_PARCEL});
     }
 }

@@ -18,10 +18,15 @@ struct op {
     bool owns_buffer, matched, blocks_sender;
     bool has_borrowed_room; /* from `limits.growth_bytes`, until it is matched */
     size_t moved;
-    uint64_t ticket; /* the op at the other end */
+    union {
+        uint64_t ticket; /* the op at the other end */
+        uint64_t serial; /* of a receive that waits: how many were posted before it */
+    };
     char *lent_at; /* where its sender keeps the bytes, if they may be read from there */
     struct op *next;
+    struct op *older, *newer; /* see matching.c */
 };
+_Static_assert(sizeof(struct op) <= 128, "an op fits the pool's smallest block");
 
 /* The peer that this thread's MPI_Send goes to. */
 enum { NOT_SENDING = -1, ABOUT_TO_SEND = -2 };
