@@ -8,10 +8,19 @@ import time
 import pytest
 
 from tests.files.nodes import Puppet
+from towline.protocol.software import SECRET_PATH
 
 FIELDS = "atime", "mtime", "ctime", "btime"
 SURVEY = "stat -c '%.9X %.9Y %.9Z %.9W %h' . d d/f e other link"
 SETUP = "mkdir d e; echo one > d/f; echo two > other; ln -s other link"
+
+
+@pytest.fixture
+def tmp_path(tmp_path):
+    """Another test's submission lists the folders near its own, which moves their access times. It skips secrets."""
+    assert SECRET_PATH.search(str(hidden := tmp_path / "keyrings"))
+    hidden.mkdir()
+    return hidden
 
 
 def times(survey):
@@ -62,10 +71,7 @@ async def test_a_change_moves_the_times_that_it_would_on_a_local_disk(job, tmp_p
         return {key: value for key, value in changed.items() if key[1] != "atime" or "touch" in change}
 
     (a, b), plain = await job.start(2), await plain_process(job, tmp_path)
-    found, expected = await moved(a, b), await moved(plain, plain)
-    # A process from elsewhere may list the plain directory, and so move access times that the change does not.
-    named = change.replace(";", "").split()
-    assert found == {key: value for key, value in expected.items() if key[1] != "atime" or key[0] in named}
+    assert await moved(a, b) == await moved(plain, plain)
     seen = await a.shell(SURVEY)
     if "cp" not in change:  # a read moves the access time on its own node only
         assert await b.shell(SURVEY) == seen
