@@ -117,7 +117,7 @@ class BundleFiles:
     """Fetches a bundle's files to this node. Its methods take paths from the top of the bundle."""
 
     def __init__(self, path: Path, reader: Reader) -> None:
-        self.path, self._reader = path, reader
+        self.path, self._folder, self._reader = path, str(path), reader
         self._contents = _contents(path)
         self.entries = self._contents.entries
         self._here: set[str] = set()
@@ -146,15 +146,25 @@ class BundleFiles:
             self.make_directory(name)
         elif isinstance(entry, Symlink):
             self.make_link(name, os.fsdecode(entry.target))
-        elif not os.path.lexists(f"{self.path}/{name}"):
-            for other in _open_bundles:
-                if other.path == self.path and name in other._here:
-                    other._fetched_again = name
+        else:
+            await self._bring_file(name)
+        self._here.add(name)
+
+    async def _bring_file(self, name: str) -> None:
+        """Members that start together want the same files. One fetches each, and the next tries if that one fails."""
+        while not os.path.lexists(f"{self.path}/{name}"):
+            members = [each for each in _open_bundles if each._folder == self._folder]
+            for each in members:
+                if name in each._here:
+                    each._fetched_again = name
+            fetcher = next((each for each in members if name in each._under_way), self)
+            if fetcher is not self:
+                await asyncio.wait([fetcher._under_way[name]])
+                continue
             if name not in self._under_way:
                 self._under_way[name] = self._tasks.start(self._write(name))
                 self._under_way[name].add_done_callback(lambda _: self._under_way.pop(name))
-            await asyncio.shield(self._under_way[name])
-        self._here.add(name)
+            return await asyncio.shield(self._under_way[name])
 
     async def find_lost(self) -> bytes | None:
         """The submitter's path of a file that was fetched, and has gone from the disk since."""

@@ -152,6 +152,12 @@ def _searched(env: Mapping[str, str]) -> set[str]:
     return {spelt(entry) for entry in filter(os.path.isabs, entries) for spelt in (os.path.normpath, os.path.realpath)}
 
 
+@functools.lru_cache(maxsize=4)
+def _decode_survey(packed: bytes) -> Survey:
+    """The members of an ensemble share it."""
+    return msgspec.msgpack.decode(packed, type=Survey)
+
+
 class LeftBehind:
     def __init__(self, bundle: Path, site: str, env: Mapping[str, str], *, has_own_system: bool) -> None:
         """`env` has the variables that the job got from its submitter."""
@@ -165,7 +171,7 @@ class LeftBehind:
 
     @functools.cached_property
     def _survey(self) -> Survey:
-        return msgspec.msgpack.decode(self._file.read_bytes(), type=Survey)
+        return _decode_survey(self._file.read_bytes())
 
     @property
     def is_exact(self) -> bool:
