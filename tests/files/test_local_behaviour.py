@@ -18,8 +18,8 @@ SETUP = "mkdir d e; echo one > d/f; echo two > other; ln -s other link"
 @pytest.fixture
 def tmp_path(tmp_path):
     """Another test's submission lists the folders near its own, which moves their access times. It skips secrets."""
-    assert SECRET_PATH.search(str(hidden := tmp_path / "keyrings"))
-    hidden.mkdir()
+    (hidden := tmp_path / "keyrings").mkdir()
+    assert SECRET_PATH.search(str(hidden))
     return hidden
 
 
