@@ -30,7 +30,7 @@ Whatever a program may do because it believes in its node must be such a sign, o
 with one key would make a segment on each real node, and `localhost` would be another machine. So System V calls and `listen` count,
 though neither can be checkpointed. A script's `kill` of a process that cannot be found is mostly for a child that has ended, and at first
 gave no sign. But each node has ids of its own, so an id that this node has not given out counts. That also restarts, once, a job that
-signals a child which had ended before a move. [A node's own disk](bugs/ranks-share-a-nodes-own-disk-unseen.md) gives no sign.
+signals a child which had ended before a move. So does the first change to [a node's own disk](bugs/ranks-share-a-nodes-own-disk-unseen.md).
 
 ## Size
 

@@ -152,3 +152,23 @@ async def test_a_script_needs_a_whole_cell_to_signal_another_nodes_rank_but_not_
             cause = (await (run := rig.launch(spec, nodes, job=str(job))).report(Broken)).cause
             assert isinstance(cause, NeedsWholeCells) and "signals a process" in cause.text
             await run.stop()
+
+
+@pytest.mark.parametrize(
+    ("has_own_disk", "cell_ranks", "needs_whole"),
+    [(True, 2, True), (True, 1, False), (False, 2, False)],
+    ids=["a cell has two disks", "each cell has one", "the nodes share theirs"],
+)
+async def test_a_change_to_a_nodes_own_disk_needs_whole_cells(tmp_path, has_own_disk, cell_ranks, needs_whole):
+    (disk := tmp_path / "disk").mkdir()
+    mounting = ["unshare", "-rm", "sh", "-c", 'mount -t tmpfs none "$0" && exec "$@"', disk] if has_own_disk else []
+    script = f"[ $TOWLINE_RANK = 1 ] || echo 1 >{disk}/table"
+    async with Rig(tmp_path) as rig:
+        nodes = await rig.add_nodes("a") + await rig.add_nodes("a", wrapper=mounting)
+        cells = Cells(most_ranks=[cell_ranks])
+        spec = await rig.spec(2, "sh", "-c", script, env={"TOWLINE_WRITABLE": str(disk)}, cells=cells)
+        report = await rig.launch(spec, nodes).report((Broken, Exited))
+        if needs_whole:
+            assert isinstance(report.cause, NeedsWholeCells) and f"{disk}/table" in report.cause.text
+        else:
+            assert report.failure is None and (disk / "table").exists()

@@ -8,9 +8,6 @@ from tests.image.test_parking import hidden_pause_lasts
 from tests.known_issues.runner import known_issue
 from tests.pilot.test_moves import damage_store, started_with_data
 from tests.support.rig import Rig
-from towline.protocol.causes import NeedsWholeCells
-from towline.protocol.jobs import Cells
-from towline.protocol.orders import Broken, Exited
 from towline.store.api import StoreError
 
 
@@ -40,14 +37,3 @@ async def test_a_move_does_not_name_a_chunk_that_was_damaged_in_silence(tmp_path
         except (AssertionError, StoreError) as error:
             return "lost a part of an earlier cut" in str(error)
         return True
-
-
-@known_issue("ranks-share-a-nodes-own-disk-unseen")
-@in_a_loop
-async def test_a_cell_is_made_whole_once_its_ranks_share_a_file_on_a_nodes_own_disk(tmp_path):
-    (disk := tmp_path / "disk").mkdir()
-    script = f"[ $TOWLINE_RANK = 1 ] || echo 1 >{disk}/table; until [ -s {disk}/table ]; do sleep 0.05; done"
-    async with Rig(tmp_path) as rig:
-        spec = await rig.spec(2, "sh", "-c", script, env={"TOWLINE_WRITABLE": str(disk)}, cells=Cells(most_ranks=[2]))
-        report = await rig.launch(spec, await rig.add_nodes("a", "a")).report((Broken, Exited))
-        return isinstance(report, Broken) and isinstance(report.cause, NeedsWholeCells)

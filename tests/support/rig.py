@@ -165,13 +165,14 @@ class Rig:
         while not await self._changes.until(condition, patience_s / 10):
             assert not patience.is_over, "it did not happen"
 
-    async def add_nodes(self, *sites):
+    async def add_nodes(self, *sites, wrapper=()):
         """One proxy for each name; a name may be repeated."""
         added = []
         for site in sites:
             pilot = f"{site}-{len(self.nodes)}"
             options = ["--home", str(self.home.path), "--site", site, "--pilot", pilot]
-            process = subprocess.Popen([sys.executable, "-m", "towline.pilot", *options], stdin=subprocess.DEVNULL)
+            command = [*wrapper, sys.executable, "-m", "towline.pilot", *options]
+            process = subprocess.Popen(command, stdin=subprocess.DEVNULL)
             self.nodes[pilot] = Node(pilot, process)
             added.append(self.nodes[pilot])
         await self.until(lambda: all(node.joins for node in added))

@@ -8,8 +8,9 @@ import time
 SETTLED_S = 2.0  # some file systems keep whole seconds
 # By the numbers of `statfs`: ext4, XFS, Btrfs, ZFS, NFS, Lustre and GPFS. Others, such as tmpfs, FAT and those of FUSE,
 # do not always move the change time.
-_NFS = 0x6969
-_KEEP_CHANGE_TIMES = {0xEF53, 0x58465342, 0x9123683E, 0x2FC12FC1, _NFS, 0x0BD00BD0, 0x47504653}
+_NFS, _LUSTRE, _GPFS = 0x6969, 0x0BD00BD0, 0x47504653
+_KEEP_CHANGE_TIMES = {0xEF53, 0x58465342, 0x9123683E, 0x2FC12FC1, _NFS, _LUSTRE, _GPFS}
+_ON_NETWORK = {_NFS, _LUSTRE, _GPFS, 0x19830326, 0x00C36400, 0xAAD7AAEA}  # also BeeGFS, Ceph and PanFS
 _AT_FDCWD, _STATX_BTIME = -100, 0x800
 _STATX = struct.Struct("I76xqI164x")  # what it has filled in, and the time of birth
 
@@ -27,6 +28,10 @@ def keeps_change_times(fd: int) -> bool:
 
 def is_on_nfs(fd: int) -> bool:
     return _file_system_of(fd) == _NFS
+
+
+def is_on_network(fd: int) -> bool:
+    return _file_system_of(fd) in _ON_NETWORK
 
 
 def birth_ns(path: bytes) -> int | None:

@@ -28,6 +28,10 @@ _OF_A_SICK_DISK = (errno.ENOSPC, errno.EDQUOT, errno.EROFS, errno.EIO, errno.EST
 _BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 
 
+def boot_id() -> str:
+    return _BOOT_ID.read_text()
+
+
 def account_name() -> str:
     return f"towline-{os.getuid()}"
 
@@ -61,7 +65,7 @@ def _tag(text: str) -> str:
 class HeldDirectory:
     def __init__(self, parent: Path) -> None:
         self._account = account_directory(parent)
-        self._host, self._boot = _tag(socket.gethostname()), _tag(_BOOT_ID.read_text())
+        self._host, self._boot = _tag(socket.gethostname()), _tag(boot_id())
         self._prefix = f"{self._host}-{self._boot}-{self._account.stat().st_dev:x}-"
         lock = None
         while lock is None or not self.path.exists():  # another proxy's sweep may get in before the lock

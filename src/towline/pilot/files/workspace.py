@@ -42,6 +42,7 @@ from towline.pilot.files.owner.made_scripts import made_scripts
 from towline.pilot.files.owner.puts import Puts
 from towline.pilot.files.replica.changes import (
     Change,
+    ChangesDisk,
     Claimed,
     CountAnew,
     Dropped,
@@ -508,6 +509,8 @@ class Workspace:
             self._running.on_news(change.news, change.id)
         elif isinstance(change, SoughtInMemory | FoundInMemory):
             self._outside.memory.on_change(change, origin)
+        elif isinstance(change, ChangesDisk):
+            self._outside.disks.on_change(change, origin)
         elif isinstance(change, ReadOutside):
             self._inputs.compare(change)
         elif isinstance(change, OpensPipe):

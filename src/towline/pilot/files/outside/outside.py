@@ -9,6 +9,7 @@ from pathlib import Path
 from towline.pilot.contracts import NodeContext
 from towline.pilot.files.coherence.exchange import Exchange
 from towline.pilot.files.errors import readable
+from towline.pilot.files.outside.own_disks import OwnDisks
 from towline.pilot.files.outside.shared_memory import SharedMemory, is_always_allowed
 from towline.protocol.jobs import WRITABLE_VARIABLE
 from towline.protocol.levels import Since
@@ -45,6 +46,7 @@ class Outside:
         self._fence, self._site = context.fence, context.launch.nodes[context.node].endpoint.site
         self.on_node, self.is_of_another_process = context.fence.on_node, context.fence.is_of_another_process
         self.memory = SharedMemory(context, exchange, self.is_named)
+        self.disks = OwnDisks(context, exchange)
         self._is_strict = context.launch.level >= Since.NO_DROPPED_WRITES
 
     @property
@@ -82,6 +84,8 @@ class Outside:
         if real_path.startswith(self._root):
             real_path = b"../" + real_path.removeprefix(self._root)
         elif self._allows(real_path):
+            if (real_path + b"/").startswith(self._writable[1:]):  # the first is the run directory
+                await self.disks.before_change(real_path)
             return 0
         real_path, is_brought = self._copies.subn(b"", real_path)
         makes_real_folder = not (is_brought or is_file or real_path.startswith(b"../"))

@@ -124,6 +124,13 @@ class FoundInMemory(_Change):
     sizes_bytes: dict[bytes, int]  # by path
 
 
+class ChangesDisk(_Change):
+    """A process on the sender is about to change this path below TOWLINE_WRITABLE. `id` is 0."""
+
+    path: bytes
+    disk: str  # see `own_disks.py`
+
+
 class Echo(_Change):
     """Changes nothing. Its sender only waits until all nodes have applied it. `id` is 0."""
 
@@ -162,7 +169,7 @@ class Stuck(_Change):
 
 NameChange = Created | Linked | Removed | Renamed
 ContentChange = Wrote | Resized | Touched
-_AboutOutside = ReadOutside | SoughtInMemory | FoundInMemory | Echo | ProgramNews | OpensPipe
+_AboutOutside = ReadOutside | SoughtInMemory | FoundInMemory | ChangesDisk | Echo | ProgramNews | OpensPipe
 _AboutClaims = Claimed | Recalled | Released | Wanted
 Change = NameChange | ContentChange | _AboutClaims | Dropped | CountAnew | ShortOfRoom | Stuck | _AboutOutside
 
