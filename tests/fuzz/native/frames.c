@@ -6,6 +6,7 @@
 #include "harness.h"
 #include "fabric/transport/accesses.c"
 #include "fabric/transport/carriers.c"
+#include "fabric/transport/matching.c"
 #include "fabric/transport/messages.c"
 #include "fabric/transport/network.c"
 #include "fabric/transport/parcels.c"
@@ -191,7 +192,8 @@ int LLVMFuzzerTestOneInput(const char *data, size_t size) {
     for (int rank = 0; rank < RANKS; rank++) route_reset(rank);
     routes[1] = (struct route){&socket_carrier, .socket = 4};
     sockets_reset(), adopted_count = 1;
-    posted[0] = posted[1] = unexpected[0] = unexpected[1] = completed = (struct queue){0};
+    posted_wildcards = posted_untagged = unexpected_untagged = completed = (struct queue){0};
+    all_posted = all_unexpected = (struct by_age){0};
     first_busy = -1, small_offers = offered.count = asked.count = 0;
     if (spawned_met) memset(buckets, 0, sizeof buckets);
     slots = NULL, slot_count = first_free = 0, spawned_met = 0;
