@@ -81,6 +81,7 @@ class Answer(msgspec.Struct):
     # If set, another Answer follows. This holds a newer list, or is empty to ask for the caller's.
     revocations: bytes | None = None
     version: int = 2  # that of the releases up to `eda2cb8`, which state none here
+    is_roundabout: bool = False  # of a relay, as in Link
 
 
 _answer = functools.partial(Answer, key=bytes(_KEY_BYTES), version=WIRE_VERSION)
@@ -215,7 +216,7 @@ class Callee:
                 raise Revoked(answer.refusal)
             if answer.refusal is not None:
                 raise (Unreachable if answer.final else ConnectionError)(answer.refusal)
-            return Link(sock, self.peer, key, answer.key, is_shared=request.is_shared)
+            return Link(sock, self.peer, key, answer.key, is_shared=request.is_shared, is_roundabout=answer.is_roundabout)
 
     def close(self) -> None:
         self._tls.sock.close()
@@ -237,9 +238,9 @@ class Caller:
         self._tls, self._key = tls, greeting.key
         self.peer, self.request = peer, greeting.request
 
-    async def welcome(self) -> Link:
+    async def welcome(self, *, is_roundabout: bool = False) -> Link:
         key = secrets.token_bytes(_KEY_BYTES)
-        await self._tls.write(_answer(key=key))
+        await self._tls.write(_answer(key=key, is_roundabout=is_roundabout))
         return Link(self._tls.sock, self.peer, key, self._key, is_shared=self.request.is_shared)
 
     async def refuse(self, reason: str, *, final: bool) -> None:

@@ -30,6 +30,7 @@ class Link:
     silence_s: float = 10.0  # how long the deployment's timing lets a peer say nothing
     is_shared: bool = False  # many calls will be under way on it at a time: see store/shared_connection.py
     dial_again: Callable[[], Awaitable["Link"]] | None = None  # given if ranks may wait for this link: see channel.py
+    is_roundabout: bool = False  # it passes a gateway on another host, though the end there has one on its own
 
     def close(self) -> None:
         self.sock.close()

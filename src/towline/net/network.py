@@ -51,6 +51,12 @@ def gateway_order(gateways: Sequence[GatewayConfig], via: int, beside: str | Non
     return sorted(indexes, key=lambda index: _host_of(gateways[index].address) != host)
 
 
+def is_roundabout(gateways: Sequence[GatewayConfig], index: int, beside: str | None) -> bool:
+    """Whether that gateway is on another host than the address `beside`, which has one of its own."""
+    near = [at for at, gateway in enumerate(gateways) if beside and _host_of(gateway.address) == _host_of(beside)]
+    return bool(near) and index not in near
+
+
 class Network:
     def __init__(self, home: Home, identity: Identity) -> None:
         self.home, self.identity = home, identity
@@ -89,10 +95,10 @@ class Network:
             async with asyncio.timeout(timeout_s) as limit, turnstile:
                 limit.reschedule(asyncio.get_running_loop().time() + timeout_s)
                 if entries := self._entries(endpoint.site, via):
-                    sock = (await self._gateways.relay(entries, Request("relay", endpoint, via, bulk))).sock
-                    callee = await handshake.call(sock, self.credential)
+                    relay = await self._gateways.relay(entries, Request("relay", endpoint, via, bulk))
+                    callee = await handshake.call(relay.sock, self.credential)
                 else:
-                    callee = await self.call(endpoint.address)
+                    relay, callee = None, await self.call(endpoint.address)
                 link = await callee.ask(Request(is_shared=is_shared))
         except TimeoutError:
             raise TimeoutError(f"no answer from {endpoint.address} at {endpoint.site}") from None
@@ -100,7 +106,13 @@ class Network:
             link.close()
             raise ConnectionError(f"{endpoint.address} at {endpoint.site} turned out to be {link.peer}")
         link.silence_s = self.silence_s
+        link.is_roundabout = bool(relay and (relay.is_roundabout or self._is_on_other_host(relay.peer)))
         return link
+
+    def _is_on_other_host(self, gateway: Identity) -> bool:
+        if not (own_address := self._own_store_address()) or gateway.role != "gateway":
+            return False
+        return is_roundabout(self.deployment.sites[self.identity.site].gateways, int(gateway.name), own_address)
 
     async def call(self, address: str) -> Callee:
         return await self._call(address, is_watched=False)

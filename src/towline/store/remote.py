@@ -12,6 +12,7 @@ import asyncio
 import contextlib
 import functools
 import math
+import weakref
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
@@ -43,6 +44,7 @@ _PROBE_EVERY_S = 1.0
 _UNHINDERED = Bulk(Urgency.RESCUE, is_paced=False)  # such streams are kept open
 _DIALLED_WHILE_BORROWING = 4
 _READS = (Get, GetThrough, ReadInPlace, ReadDataset)
+_ROUNDABOUT_S = 5.0  # for so long a stream is used that loads another host's card, as while a gateway restarts
 _LARGE_READS_S = 5.0  # for so long after a large reply, the next ones are expected to be large
 
 T = TypeVar("T")
@@ -87,6 +89,7 @@ class Server:
         me = network.identity
         self._copies_cross_link = me.role in ("store", "proxy") and me.site in server_list.addresses.keys() - {site}
         self._pools: dict[Bulk, Connections] = {}
+        self._used_until_s = weakref.WeakKeyDictionary[Wire, float]()  # of the roundabout streams
         ends = [each for name, each in network.deployment.sites.items() if name in (site, network.identity.site)]
         has_other_gateway = any(len(end.gateways) > 1 for end in ends)
         pace = functools.partial(Pace, has_other_gateway=has_other_gateway, is_pinned=network.is_pinned(self.endpoint))
@@ -243,10 +246,18 @@ class Server:
         return await self._network.dial(self.endpoint, role="store", timeout_s=limit_s, bulk=bulk, is_shared=is_shared)
 
     async def _dial(self, bulk: Bulk = _UNHINDERED) -> Wire:
-        wire = Wire(await self._link(bulk if self._copies_cross_link else None), MAX_LEADER_HEADER_BYTES)
+        wire = Wire(link := await self._link(bulk if self._copies_cross_link else None), MAX_LEADER_HEADER_BYTES)
+        if link.is_roundabout and self._copies_cross_link:
+            self._used_until_s[wire] = now_s() + _ROUNDABOUT_S
         if (self._network.identity.role, self._network.identity.site) == ("proxy", self.site):
             wire.yield_on_loss()
         return wire
+
+    def _give_back(self, connections: Connections, wire: Wire, *, is_slow: bool = False) -> None:
+        if now_s() > self._used_until_s.get(wire, math.inf):
+            wire.close()
+        else:
+            connections.give_back(wire, is_slow=is_slow)
 
     async def _dial_shared(self) -> SharedConnection:
         return SharedConnection(await self._link(None, is_shared=True), self._hear)
@@ -313,7 +324,7 @@ class Server:
             if watch:
                 watch.end(wire)
         if not wire.is_closed:
-            connections.give_back(wire)
+            self._give_back(connections, wire)
         return answer
 
     async def _fetch_across_link(self, request: Get, take: Take, ticket: str | None) -> Header:
@@ -333,7 +344,7 @@ class Server:
                 if fetch.has_lagged:
                     connections.open(1)  # to take its place
                 if not fetch.was_ended:
-                    connections.give_back(wire, is_slow=fetch.has_lagged)
+                    self._give_back(connections, wire, is_slow=fetch.has_lagged)
                 return answer
 
     async def _ask(self, call: _Call) -> Header:

@@ -23,7 +23,7 @@ from towline.net.handshake import Callee, Caller, Request, Unreachable
 from towline.net.hops import Hops
 from towline.net.link import Link
 from towline.net.listener import Listener
-from towline.net.network import DIAL_LIMIT_S, Network, gateway_order
+from towline.net.network import DIAL_LIMIT_S, Network, gateway_order, is_roundabout
 from towline.protocol.base import Endpoint
 from towline.protocol.identity import Identity
 from towline.protocol.strict_sites import GetTroubles
@@ -44,7 +44,7 @@ Hop = tuple[str, int]  # a site, and the index of one of its gateways
 class Gateway:
     def __init__(self, home: Home, site: str, index: int) -> None:
         self._network = Network(home, Identity("gateway", str(index), site))
-        self._site, self._sites = site, home.deployment.sites
+        self._site, self._index, self._sites = site, index, home.deployment.sites
         self._config = self._sites[site].gateways[index]
         pump_count = min(_MAX_PUMPS, len(os.sched_getaffinity(0)))
         self._pumps, self._copy_pumps = (itertools.cycle([Pump() for _ in range(pump_count)]) for _ in range(2))
@@ -104,7 +104,7 @@ class Gateway:
             has_others = peer.role == "gateway" or peer.site != self._site
             return await caller.refuse(reason, final=isinstance(error, Unreachable) or not has_others)
         with sockets.closed_on_error(onward.sock):
-            self._join(await caller.welcome(), onward, request.bulk)
+            self._join(await caller.welcome(is_roundabout=onward.is_roundabout), onward, request.bulk)
 
     async def _talk(self, caller: Caller) -> None:
         await Channel(await caller.welcome(), GetTroubles, self._tell_troubles).wait_closed()
@@ -135,9 +135,11 @@ class Gateway:
     async def _reach(self, target: Endpoint, request: Request, *, detours: bool) -> Link:
         if target.site == self._site or not self._sites[target.site].gateways:
             try:
-                return await self._network.open(target.address, Request("introduce"))
+                link = await self._network.open(target.address, Request("introduce"))
             except OSError as error:
                 raise Unreachable(f"cannot reach {target.address} at {target.site}: {error}") from None
+            link.is_roundabout = is_roundabout(self._sites[target.site].gateways, self._index, target.address)
+            return link
         detours = detours and target.site not in self._tunnels
         others = [name for name in self._sites if detours and name not in (self._site, target.site)]
         direct = self._hops_to(target.site, request.via, beside=target.address)
