@@ -41,6 +41,22 @@ def test_a_gateway_on_the_same_host_is_tried_first_and_the_others_take_turns():
     assert gateway_order(gateways, via=1, beside="node:7404") == gateway_order(gateways, 1, None) == [1, 2, 0]
 
 
+@pytest.mark.parametrize(("near", "far"), [(0, 0), (0, 1), (1, 0)])
+async def test_a_link_knows_if_it_passes_by_the_gateway_on_either_ends_own_host(sites, near, far):
+    """To the code, a Unix address names its host before the last colon."""
+    for name in "ab":
+        site = sites.home.deployment.sites[name]
+        site.stores[0].address = f"unix:{name}-host0:store"
+        for index, gateway in enumerate(site.gateways):
+            gateway.address = f"unix:{name}-host{index}:gateway"
+    await sites.start_gateways("a", indexes=[near])
+    await sites.start_gateways("b", indexes=[far])
+    with await sites.network("store", "b").listen("unix:b-host0:store", sites.serve):
+        link = await sites.network("store", "a").dial(Endpoint("b", "unix:b-host0:store"))
+        link.close()
+    assert link.is_roundabout == bool(near or far)
+
+
 async def test_a_person_enters_by_any_gateway(sites):
     await sites.start_gateways("b", "c")
     for gateway in sites.home.deployment.sites["b"].gateways:

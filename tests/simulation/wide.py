@@ -18,6 +18,7 @@ LIMITS: list[tuple[object, str, object]] = [
     (writer, "_LEAST_SOUGHT_BYTES", 100),
     (streams, "_WIDTHS", {0: 2, 100: 3}),
     (streams, "_LEAST_BYTES", 1),
+    (streams, "BULK_BYTES", 30),
     (streams, "_TELLING_BYTES", 1),
     (reader, "_LEAST_SHARED_BYTES", 1),
     (reader, "_LEAST_BROUGHT", 1),

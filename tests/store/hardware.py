@@ -81,7 +81,7 @@ class Server:
     def is_hung(self):
         return False
 
-    async def take(self, name, urgency, priority, size_bytes, card, kind):
+    async def take(self, name, urgency, priority, size_bytes, card, kind, turn=None):
         """One request, as `Requests` and `Wire` serve it."""
         await asyncio.sleep(0.002)
 
@@ -96,7 +96,7 @@ class Server:
             return {"": range(size_bytes)}
 
         wire = SimpleNamespace(read_chunks=read, while_working=lambda turn: turn, received_bytes=int)
-        async with self.intake.receiving(self.line.write(Hold(name), urgency, priority), kind, wire, None):
+        async with self.intake.receiving(self.line.write(Hold(name), urgency, priority), kind, wire, None, turn):
             await self.disk.carry(size_bytes)
             await asyncio.sleep(self.commit_s)
 
@@ -151,22 +151,36 @@ class Site:
         await asyncio.gather(*(stream() for _ in range(streams)))
         self.ended_s[name] = clock.now_s()
 
-    async def cut(self, name, mb, node_mb_s=1000, *, worth_s=1.0, due_in_s=None, urgency=Urgency.RESCUE):
+    async def cut(self, name, mb, node_mb_s=1000, *, worth_s=1.0, due_in_s=None, urgency=Urgency.RESCUE, node=""):
         """One node, with its real streams."""
         priority, card, began_s = Priority(due_in_s, worth_s, mb * MB), Card(node_mb_s), clock.now_s()
-        ranked = random.Random(name).sample(self.servers, len(self.servers))
+        ranked = random.Random(name + node).sample(self.servers, len(self.servers))
         fleet = SimpleNamespace(pack_key="", background=self.background, is_slow_or_hung=Server.is_hung)
         fleet.ranked = fleet.servers = lambda *_: ranked
 
-        def put(server, chunks, is_repeat):
-            kind = Kind.REPEAT if is_repeat else Kind.USUAL
-            return server.take(name, urgency, priority.after(clock.now_s() - began_s), len(chunks) * CHUNK, card, kind)
+        def put_at(server, chunks, is_repeat, turn):
+            kind, left = Kind.REPEAT if is_repeat else Kind.USUAL, priority.after(clock.now_s() - began_s)
+            return server.take(name, urgency, left, len(chunks) * CHUNK, card, kind, turn)
 
-        node, blocks = streams.Streams(fleet, "a", put), iter(range(mb * MB // CHUNK))
+        async def await_turn(server, turn):
+            await asyncio.sleep(0.001)
+            transfer = server.line.write(Hold(name), urgency, priority.after(clock.now_s() - began_s))
+            bytes_s = await server.intake.keep_turn(transfer, turn)
+            await asyncio.sleep(0.001)
+            if server.is_dead:
+                raise StoreError("it is out of reach")
+            return bytes_s
+
+        async def leave_turn(server, turn):
+            await asyncio.sleep(0.001)
+            server.intake.drop_turn(turn)
+
+        calls = SimpleNamespace(put_at=put_at, await_turn=await_turn, leave_turn=leave_turn)
+        writer, blocks = streams.Streams(fleet, "a", calls), iter(range(mb * MB // CHUNK))
 
         async def store():
             for block in blocks:
-                await node.store({block: range(CHUNK)})
+                await writer.store({block: range(CHUNK)})
 
         await asyncio.gather(*(store() for _ in range(32)))
         self.ended_s[name] = clock.now_s()

@@ -53,7 +53,7 @@ class Store:
         self.deployment, self.identity, self.silence_s = deployment, NODE, 60.0
         self.tasks, self.changed, self.large_replies = Tasks(), Wakeup(), LargeReplies()
         self.dials, self.ends, self.asked, self.cancelled, self.released = [], [], [], [], set()
-        self.hung_s = 0.0
+        self.hung_s, self.is_roundabout = 0.0, False
         self.server = Server(self, ServerList(self), "a", 0, 0.0, self.tasks, Spanning(self))
 
     def is_pinned(self, endpoint):
@@ -62,6 +62,7 @@ class Store:
     async def dial(self, *_, is_shared, **__):
         self.dials.append("shared" if is_shared else "stream")
         near, far = links(self.silence_s, is_shared)
+        near.is_roundabout = self.is_roundabout
         self.tasks.start(self.serve(far))
         return near
 
@@ -253,3 +254,11 @@ async def test_a_caller_that_breaks_the_rules_is_cut_off(store, frames):
 async def test_a_caller_that_reads_no_replies_is_cut_off(store):
     await serve_raw(store, [frame_of(("call", number, Ask(chunk_bytes=200_000))) for number in range(40)], 0.2)
     assert len(store.asked) == 40
+
+
+async def test_a_stream_that_loads_another_hosts_card_is_dialled_anew_until_it_does_not(store, monkeypatch):
+    monkeypatch.setattr("towline.store.remote._ROUNDABOUT_S", -1.0)
+    store.server._copies_cross_link = True
+    for store.is_roundabout in (True, True, False, False, False):
+        await store.server.call(Ask(name="large", padding=bytes(600 << 10)), list)
+    assert store.dials == ["stream"] * 3

@@ -67,6 +67,36 @@ def test_slow_writers_are_soon_served_together(simulate):
     assert saved(simulate, Site(1, 100), 30, mb=100, node_mb_s=10) >= 8  # ten at a time, for 10 s each
 
 
+@pytest.mark.parametrize(("servers", "first_mb_s"), [(8, 10), (8, 2), (15, 10)])
+def test_a_gangs_nodes_keep_every_card_busy_until_the_end(simulate, servers, first_mb_s):
+    site = Site(servers, 10)
+    site.servers[0].card.mb_s = first_mb_s
+    ended_s = simulate(site.run(*(site.cut("gang", 64, 10, node=str(node)) for node in range(2 * servers))))
+    assert ended_s["gang"] < 1.2 * 2 * servers * 64 / sum(server.card.mb_s for server in site.servers)
+
+
+@pytest.mark.parametrize(("ending", "most_s"), [("left", 0.01), ("forgotten", 1.0)])
+def test_a_turn_that_is_not_used_passes_to_the_next(simulate, ending, most_s):
+    server = Site(1, 10).servers[0]
+
+    async def wait_behind_others():
+        transfer = server.line.write(Hold("a"), Urgency.PERIODIC, Priority())
+        for turn in (first := range(server.intake.places)):
+            await server.intake.keep_turn(transfer, turn)
+        given_up = asyncio.create_task(server.intake.keep_turn(transfer, "given up"))
+        waiting = asyncio.create_task(server.intake.keep_turn(transfer, "next"))
+        await asyncio.sleep(0.1)
+        assert not waiting.done()
+        given_up.cancel()
+        if ending == "left":
+            server.intake.drop_turn(first[0])
+        await asyncio.wait_for(waiting, most_s)
+        await asyncio.sleep(10)
+        assert not (transfer.under_way or transfer.waiting)
+
+    simulate(wait_behind_others())
+
+
 def test_all_parts_of_a_request_count_as_progress(simulate):
     site = Site(1, 100)
     simulate(site.run(site.cut("a", 400)))

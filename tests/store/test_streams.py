@@ -12,7 +12,7 @@ from tests.store.test_copies import flip_a_bit
 from tests.support.stores import Stores
 from towline.host.tasks import Tasks, cancel_all
 from towline.protocol.store import Claim, Get, Hold, Locate, Put
-from towline.store import streams
+from towline.store import asks, streams
 from towline.store.api import MAX_CHUNK_BYTES, StoreError, digest_of
 from towline.store.remote import Server
 
@@ -29,6 +29,8 @@ class Host:
 
     def __init__(self):
         self.requests, self.stored, self.hung = [], [], asyncio.Event()
+        self.is_free, self.bytes_s, self.turns = asyncio.Event(), 0.0, set()
+        self.is_free.set()
 
     def is_suspect(self):
         return False
@@ -49,7 +51,7 @@ class Site:
 
     def __init__(self, count):
         self.hosts, self.background, self.now_s = [Host() for _ in range(count)], Tasks(), 0.0
-        self.streams, self.writes = streams.Streams(self, "a", self.put), []
+        self.streams, self.writes = streams.Streams(self, "a", self), []
 
     def ranked(self, *_):
         return self.hosts
@@ -59,7 +61,18 @@ class Site:
     def is_slow_or_hung(self, host):
         return host.is_hung()
 
-    async def put(self, host, chunks, is_repeat):
+    async def await_turn(self, host, turn):
+        host.turns.add(turn)
+        await host.is_free.wait()
+        if isinstance(host.bytes_s, StoreError):
+            raise host.bytes_s
+        return host.bytes_s
+
+    async def leave_turn(self, host, turn):
+        host.turns.discard(turn)
+
+    async def put_at(self, host, chunks, is_repeat, turn):
+        host.turns.discard(turn)
         host.requests.append(request := (list(chunks), asyncio.Future()))
         try:
             await request[1]
@@ -87,7 +100,8 @@ class Site:
 @pytest.fixture
 async def site_of(monkeypatch):
     sites = []
-    monkeypatch.setattr(streams, "now_s", lambda: sites[0].now_s if sites else 0.0)
+    for module in (streams, asks):
+        monkeypatch.setattr(module, "now_s", lambda: sites[0].now_s if sites else 0.0)
     monkeypatch.setattr(streams, "until_hung", lambda hosts: hosts[0].hung.wait())
     yield lambda count: sites.append(Site(count)) or sites[0]
     await cancel_all(sites[0].writes)
@@ -115,13 +129,53 @@ async def test_a_slow_server_gives_way_to_another(site_of):
     await (site := site_of(15)).offer(60)
     for second in range(1, 11):
         await site.pass_time(1, site.hosts[second % 5 > 0 :])
-    assert [len(host.requests) for host in site.hosts[:6]] == [1, 2, 2, 2, 2, 0]
+    assert [len(host.requests) for host in site.hosts[:6]] == [1, 2, 2, 2, 1, 0]
 
 
 async def test_nothing_is_repeated_while_a_cut_waits_for_its_turn_at_every_server(site_of):
     await (site := site_of(15)).offer(2)
     await site.pass_time(100)
     assert sum(len(host.requests) for host in site.hosts) == 2
+
+
+async def test_no_block_waits_in_a_busy_servers_queue_and_no_turn_is_left_behind(site_of):
+    site = site_of(15)
+    for host in site.hosts[1:4]:
+        host.is_free.clear()
+    await site.offer(30)
+    while not site.are_stored():
+        await site.pass_time(0.5, site.hosts)
+    assert [bool(host.stored) for host in site.hosts] == [True] + [False] * 3 + [True] * 4 + [False] * 7
+    assert sorted(block for host in site.hosts for block in host.stored) == list(range(30))
+    assert not any(host.turns for host in site.hosts)
+
+
+@pytest.mark.parametrize(
+    ("servers", "slow_mb_s", "usual_mb_s", "is_left"),
+    [(4, 2, 10, True), (3, 2, 10, False), (4, 2, 3, False), (4, 50, 300, False)],
+)
+async def test_a_turn_is_declined_at_a_server_that_says_it_crawls(site_of, servers, slow_mb_s, usual_mb_s, is_left):
+    *others, slow = (site := site_of(servers)).hosts
+    for host in site.hosts:
+        host.bytes_s = (slow_mb_s if host is slow else usual_mb_s) * 1e6
+    slow.is_free.clear()
+    await site.offer(30)
+    await site.pass_time(0.5, others)
+    slow.is_free.set()
+    while not site.are_stored():
+        await site.pass_time(0.5, site.hosts)
+    assert is_left != bool(slow.stored) and not slow.turns
+
+
+async def test_blocks_fail_once_no_server_can_be_asked_for_a_turn(site_of):
+    for host in (site := site_of(6)).hosts:
+        host.bytes_s = StoreError("it is out of reach")
+    await site.offer(20)
+    for _ in range(30):
+        for host in [host for host in site.hosts if host.requests]:
+            host.answer(host.bytes_s)
+        await site.pass_time(0.1)
+    assert all(write.done() and write.exception().code == "unreachable" for write in site.writes)
 
 
 async def test_a_prompt_server_gets_several_large_requests(site_of):

@@ -145,6 +145,9 @@ class SurveyChunks(Message):
     digests: Digests
 
 
+_Turn = Annotated[str, msgspec.Meta(max_length=64)]  # any name that the caller has not used before
+
+
 class Put(Message):
     """-> list[Digest], once the chunks that follow are on disk."""
 
@@ -153,6 +156,22 @@ class Put(Message):
     urgency: Urgency = Urgency.RESTART
     priority: Priority = Priority()
     is_repeat: bool = False  # another server that seems well has been sent the same, so this waits for all others
+    turn: _Turn = ""  # that it was given. Without one, or once that has lapsed, it waits for its own
+
+
+class AwaitTurn(Message):
+    """-> float, once the server would read a `Put`: its bytes a second, or 0 if unknown. It keeps the place briefly."""
+
+    turn: _Turn
+    hold: Hold
+    urgency: Urgency
+    priority: Priority
+
+
+class LeaveTurn(Message):
+    """-> None. No `Put` will name it."""
+
+    turn: _Turn
 
 
 class Get(Message):
@@ -518,7 +537,7 @@ class GetUsage(Message):
 Request = (
     Claim | Put | Get | GetThrough | Pull | Offer | WarmUp | Reserve | SurveyChunks | GetNames | ListKeys | GiveUp
     | FindBlobs | OpenPacks | HandOver | DropPack | WatchTurn | LeaveReport | Deliver | ListDelivered | ReadInPlace
-    | Carry | Carried | Locate | Bring | JoinChains
+    | AwaitTurn | LeaveTurn | Carry | Carried | Locate | Bring | JoinChains
     | CompareTallies | Steer | Fetch | SealPack | Awaited | FollowCopies
     | MakeDurable | CheckRoot | BeginCollection | MarkRoots | CheckRoots | Sweep | NoteHalt | GetUsage | MirrorRequest
     | SurveyDataset | ListDataset | ReadDataset | StoreDatasetFiles

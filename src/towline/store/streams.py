@@ -1,6 +1,8 @@
 """Sends one node's share of a cut to a few of its site's servers. Each takes the next blocks when it is free.
 
 - The more a node writes, the more servers it uses. One that proves far slower than the others gives way to a new one.
+- Where there is a choice, blocks are sent only once a server has given a turn (`asks.py`). While the turns are late,
+  twice as many servers are asked.
 - A server that has nothing left to take repeats a request that is late elsewhere. The first answer counts.
 - So a chunk may end up on any server, or on two. A block fails only once every server has refused it.
 
@@ -11,12 +13,13 @@ import asyncio
 import math
 import statistics
 from collections import deque
-from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 
 from towline.host.clock import now_s
 from towline.host.tasks import first_of
+from towline.protocol.store import BULK_BYTES
 from towline.store.api import MAX_CHUNK_BYTES, StoreError
+from towline.store.asks import Asks, Calls
 from towline.store.fleet import Fleet, worst
 from towline.store.hangs import until_hung
 from towline.store.remote import Server
@@ -32,6 +35,7 @@ _PROMPT_DEPTH = 3  # requests at once, for a server that answers within that tim
 _LEAST_DEPTH = 2
 _LEAST_SLOW_S = 0.5
 _LEAST_LATE_S, _TIMES_LATE = 1.0, 2
+_SURELY_STUCK_S = 4.0
 _TIMES_SLOWER = 3
 _AVOIDED_S = 2.0  # after a refusal
 _LOOK_EVERY_S = 0.1
@@ -57,7 +61,9 @@ class _Request:
     server: Server
     blocks: list[_Block]
     began_s: float
-    is_repeat: bool  # as in `Put`
+    stored_before_bytes: int  # by the whole write
+    is_repeat: bool  # these two are as in `Put`
+    turn: str
 
     @property
     def size_bytes(self) -> int:
@@ -80,8 +86,10 @@ class _Pace:
 
 
 class Streams:
-    def __init__(self, fleet: Fleet, site: str, put: Callable[[Server, Chunks, bool], Awaitable[None]]) -> None:
-        self._fleet, self._site, self._put = fleet, site, put
+    def __init__(self, fleet: Fleet, site: str, calls: Calls) -> None:
+        self._fleet, self._site, self._calls = fleet, site, calls
+        self._asks = Asks(calls, fleet.background, self._use_turn, self._note_no_turn)
+        self._stored_bytes = 0
         self._waiting: deque[_Block] = deque()  # bounded by the callers
         self._requests: dict[_Request, asyncio.Task[StoreError | None]] = {}
         self._offered_bytes, self._began_s = 0, now_s()
@@ -107,24 +115,75 @@ class Streams:
                     self._left_at_s[request.server] = now_s()  # it has been overtaken
                     self._paces.pop(request.server, None)
                     task.cancel()
+            if all(each.stored.done() for each in self._waiting):
+                self._asks.keep_only(())
 
     def _advance(self) -> None:
-        self._waiting = deque(block for block in self._waiting if not block.stored.done())
-        servers = sorted(self._fleet.ranked(self._site, self._fleet.pack_key), key=self._order)
-        well = [server for server in servers if self._is_well(server)]
+        self._drop_ended()
+        servers, well = self._servers()
         few = (well or servers)[: width_for(self._offered_bytes)]
-        for depth in range(_PROMPT_DEPTH):
-            for server in few:
-                if self._waiting and self._count_at(server) == depth < self._depth(server, len(few)):
-                    self._send(server, self._take_for(server))
+        if len(few) > 1 and well and sum(block.size_bytes for block in self._waiting) >= BULK_BYTES:
+            self._ask_for_turns(few, well[: 2 * len(few)])
+        else:
+            self._asks.keep_only(())
+            self._send_unasked(few)
         for block in [block for block in self._waiting if not any(self._may_take(each, block) for each in few)]:
             self._send_further(block, servers)
-        for server in [server for server in few if server in well and not self._count_at(server)]:
+        for server in [server for server in few if server in well and not (self._count_at(server) or self._waiting)]:
             self._repeat_at(server)
         if self._timer:
             self._timer.cancel()
         if self._waiting or (self._requests and len(servers) > 1):
             self._timer = asyncio.get_running_loop().call_later(_LOOK_EVERY_S, self._advance)
+
+    def _drop_ended(self) -> None:
+        self._waiting = deque(block for block in self._waiting if not block.stored.done())
+
+    def _servers(self) -> tuple[list[Server], list[Server]]:
+        """All of them, and those that are well, each with the best first."""
+        servers = sorted(self._fleet.ranked(self._site, self._fleet.pack_key), key=self._order)
+        return servers, self._asks.worth_using([server for server in servers if self._is_well(server)])
+
+    def _send_unasked(self, few: list[Server]) -> None:
+        for depth in range(_PROMPT_DEPTH):
+            for server in few:
+                if self._waiting and self._count_at(server) == depth < self._depth(server, len(few)):
+                    self._send(server, self._take_for(server))
+
+    def _ask_for_turns(self, few: list[Server], more: list[Server]) -> None:
+        self._asks.keep_only(more)
+        prompt = self._asks.count_prompt()
+        if (wanted := min(self._room_for_requests(), len(self._waiting)) - prompt) > 0:
+            able = [
+                server
+                for server in (few if prompt == len(self._asks) else more)
+                if server not in self._asks
+                and self._count_at(server) < self._depth(server, len(few))
+                and any(self._may_take(server, block) for block in self._waiting)
+            ]
+            for server in sorted(able, key=lambda each: (each not in few, self._count_at(each)))[:wanted]:
+                self._asks.add(server)
+
+    def _room_for_requests(self) -> int:
+        """One that is stuck does not use the node's card."""
+        usual_s = statistics.median_low(each.took_s for each in self._paces.values()) if self._paces else math.inf
+        since_s = now_s() - min(max(_LEAST_LATE_S, _TIMES_LATE * usual_s), _SURELY_STUCK_S)
+        return self._asks.most_requests - sum(request.began_s > since_s for request in self._requests)
+
+    def _use_turn(self, server: Server, turn: str) -> None:
+        self._drop_ended()
+        if self._room_for_requests() > 0 and server in self._servers()[1] and (blocks := self._take_for(server)):
+            self._send(server, blocks, turn=turn)
+        else:
+            self._asks.decline(server, turn)
+        self._advance()
+
+    def _note_no_turn(self, server: Server, error: StoreError) -> None:
+        if error.code == "unreachable":
+            for block in self._waiting:
+                block.refusals[server] = error
+        self._avoided_until_s[server] = now_s() + _AVOIDED_S
+        self._advance()
 
     def _order(self, server: Server) -> tuple[bool, bool, float]:
         return server.is_suspect(), server.is_hung(), self._left_at_s.get(server, -math.inf)
@@ -159,6 +218,10 @@ class Streams:
         most = 1 if server in self._nearly_full else MAX_REQUEST_MESSAGES
         if self._request_s() == math.inf:  # or its last would run alone, and share the card with another cut's
             most = min(most, math.ceil(len(self._waiting) / _LEAST_DEPTH))
+        else:  # so that all end together
+            unstored = len(self._waiting) + sum(len(request.blocks) for request in self._requests)
+            width = min(width_for(self._offered_bytes), len(self._fleet.servers(self._site)))
+            most = min(most, math.ceil(unstored / (_LEAST_DEPTH * width)))
         for block in [block for block in self._waiting if self._may_take(server, block)][:most]:
             if taken and block.size_bytes > room_bytes:
                 break
@@ -188,10 +251,10 @@ class Streams:
             if alone and now_s() > request.began_s + late_s:
                 return self._send(idle, alone, is_repeat=self._is_well(request.server))
 
-    def _send(self, server: Server, blocks: list[_Block], *, is_repeat: bool = False) -> None:
+    def _send(self, server: Server, blocks: list[_Block], *, is_repeat: bool = False, turn: str = "") -> None:
         if not blocks:
             return
-        request = _Request(server, blocks, now_s(), is_repeat)
+        request = _Request(server, blocks, now_s(), self._stored_bytes, is_repeat, turn)
         for block in blocks:
             block.sent_to.add(server)
         self._requests[request] = task = self._fleet.background.start(self._serve(request))
@@ -206,7 +269,8 @@ class Streams:
 
         try:
             if chunks := {digest: data for block in request.blocks for digest, data in block.chunks.items()}:
-                await first_of(self._put(request.server, chunks, request.is_repeat), offer_elsewhere_if_hung)
+                putting = self._calls.put_at(request.server, chunks, request.is_repeat, request.turn)
+                await first_of(putting, offer_elsewhere_if_hung)
                 self._note_pace(request)
         except StoreError as error:
             return StoreError(str(error), error.code)  # without the traceback, which would keep the chunks
@@ -238,6 +302,9 @@ class Streams:
 
     def _note_pace(self, request: _Request) -> None:
         server, pace = request.server, _Pace(request.size_bytes, now_s() - request.began_s)
+        self._stored_bytes += pace.size_bytes
+        if pace.size_bytes >= _TELLING_BYTES:
+            self._asks.note_request(pace.took_s, self._stored_bytes - request.stored_before_bytes)
         if pace.size_bytes >= _TELLING_BYTES or server not in self._paces:
             self._paces[server] = pace
         best_bytes_s = max(each.bytes_s for each in self._paces.values())

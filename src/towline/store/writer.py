@@ -16,7 +16,7 @@ from blake3 import blake3
 from towline.host.clock import now_s
 from towline.host.tasks import batches, together
 from towline.protocol.base import Digest
-from towline.protocol.store import FINAL_CUT_AGAIN, MAX_DIGESTS, Claim, Hold, Put
+from towline.protocol.store import FINAL_CUT_AGAIN, MAX_DIGESTS, AwaitTurn, Claim, Hold, LeaveTurn, Put
 from towline.protocol.transfers import Priority, Urgency
 from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError, digest_of
 from towline.store.fleet import Fleet, worst
@@ -76,7 +76,7 @@ class SiteWriter:
         self._sending: set[asyncio.Future[None]] = set()
         self._failure: StoreError | None = None
         is_own_cut = hold.epoch > 0 and (fleet.network.identity.role, fleet.network.identity.site) == ("proxy", site)
-        self._streams = Streams(fleet, site, self._put_at) if is_own_cut else None
+        self._streams = Streams(fleet, site, self) if is_own_cut else None
         self._surely_new: set[Digest] = set()  # of the chunks that have yet to be sent
         # A pack is written without a look at what the site has, so each try would store the output once more.
         self._is_repeat = hold.cut >= FINAL_CUT_AGAIN
@@ -259,10 +259,18 @@ class SiteWriter:
         if missing and self._fleet.is_slow(server) and not was_slow:  # an answer has said so since
             await self._spread(server.site, missing)
         elif missing:
-            await self._put_at(server, missing)
+            await self.put_at(server, missing)
 
-    async def _put_at(self, server: Server, chunks: Chunks, is_repeat: bool = False) -> None:
-        put = Put(hold=self._hold, copy_to=self._copy_to, urgency=self._urgency, is_repeat=is_repeat)
+    async def await_turn(self, server: Server, turn: str) -> float:
+        priority = self._priority.after(now_s() - self._began_s)
+        request = AwaitTurn(turn=turn, hold=self._hold, urgency=self._urgency, priority=priority)
+        return float(await server.call(request, float))
+
+    async def leave_turn(self, server: Server, turn: str) -> None:
+        await server.hint(LeaveTurn(turn=turn))
+
+    async def put_at(self, server: Server, chunks: Chunks, is_repeat: bool = False, turn: str = "") -> None:
+        put = Put(hold=self._hold, copy_to=self._copy_to, urgency=self._urgency, is_repeat=is_repeat, turn=turn)
         put.priority = self._priority.after(now_s() - self._began_s)
         if set(await server.call(put, list[Digest], list(chunks.values()))) != chunks.keys():
             raise StoreError(f"{server} received other data than was sent")

@@ -3,13 +3,16 @@
 Streams that are read together share the server's card. So it reads as few as reach its highest rate, which is two if
 the writers are fast. A body is read in pieces, and is paused between two if a request comes that is ahead of it in the
 line. One that brings nothing for a moment is overdue. None is begun while enough ahead of it wait for the disk.
+
+A writer may wait for its turn before it sends anything (`store/asks.py`). The place is then kept for its request.
 """
 
+import asyncio
 import contextlib
 import itertools
 import math
 import threading
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Hashable
 
 from towline.host.clock import now_s
 from towline.store.api import MAX_CHUNK_BYTES
@@ -27,6 +30,7 @@ _HARMLESS_S = 0.05  # as many are read anyway as would each bring a chunk in thi
 _PIECE_S, _LEAST_PIECE_BYTES = 0.02, 64 << 10
 _ROUND_S, _LONGEST_ROUND_S, _ROUND_BYTES_A_PLACE = 0.3, 1.5, 1 << 20
 _MEMORY_S = 2.0  # of the rate, and of the number of places once nobody waits
+_RATE_TOLD_S = 20.0  # for so long after it was measured
 _READY_BODIES = 2
 _DISK_DELAY_S = 0.15
 _MOST_HELD_BYTES = 256 << 20  # by paused bodies, and again by those that wait for the disk
@@ -58,15 +62,42 @@ class Intake(Places[Body]):
         self.bytes_s = 0.0  # while several wanted it
         self._ready_bytes = 0  # of the bodies that wait for the disk
         self._paused: set[Body] = set()
+        self._kept: dict[Hashable, tuple[Body, asyncio.TimerHandle]] = {}  # by turn
+        self._rate_noted_s = -math.inf
         self._received_bytes = self._looked_bytes = 0
         self._is_card_busy = False
         self._looked_s, self._had_rivals = -math.inf, False
         self._begin_burst()
 
+    async def keep_turn(self, transfer: Transfer, turn: Hashable) -> float:
+        """Returns once the turn has come, with the server's rate if that is known."""
+        body = self.ask(transfer)
+        try:
+            await body.await_turn(lambda given: given)
+        except BaseException:
+            self.leave(body)
+            raise
+        self.drop_turn(turn)
+        self._kept[turn] = body, asyncio.get_running_loop().call_later(_SURELY_OVERDUE_S, self.drop_turn, turn)
+        return self.bytes_s if now_s() < self._rate_noted_s + _RATE_TOLD_S else 0.0
+
+    def drop_turn(self, turn: Hashable) -> None:
+        if body := self._take_kept(turn):
+            self.leave(body)
+
+    def _take_kept(self, turn: Hashable) -> Body | None:
+        if turn not in self._kept:
+            return None
+        body, expiry = self._kept.pop(turn)
+        expiry.cancel()
+        return body
+
     @contextlib.asynccontextmanager
-    async def receiving(self, transfer: Transfer, kind: Kind, wire: Exchange, header: Header) -> AsyncIterator[Chunks]:
+    async def receiving(
+        self, transfer: Transfer, kind: Kind, wire: Exchange, header: Header, turn: Hashable = None
+    ) -> AsyncIterator[Chunks]:
         """Gives the body once it may be written."""
-        body, size_bytes, before_bytes = self.ask(transfer, kind), 0, wire.received_bytes()
+        body, size_bytes, before_bytes = self._take_kept(turn) or self.ask(transfer, kind), 0, wire.received_bytes()
         body.received = lambda: wire.received_bytes() - before_bytes
         try:
             await body.await_turn(wire.while_working)
@@ -101,7 +132,7 @@ class Intake(Places[Body]):
 
     def _is_overdue(self, place: Body) -> bool:
         """Beside others that fill the card it has only lost packets, and more rivals would make that worse."""
-        return now_s() > place.moved_s + (_SURELY_OVERDUE_S if self._is_card_busy else _OVERDUE_S)
+        return now_s() > place.moved_s + (_SURELY_OVERDUE_S if self._is_card_busy and place.read_bytes else _OVERDUE_S)
 
     def _waits_for_disk(self, place: Body) -> bool:
         if not self._ready_bytes or place.kind is Kind.SMALL:
@@ -192,6 +223,7 @@ class Intake(Places[Body]):
         elif (self._has_rivals() and self._had_rivals) or bytes_s > self.bytes_s:
             self._measured_s = min(self._measured_s + now - looked_s, _MEMORY_S)
             self.bytes_s += (bytes_s - self.bytes_s) * (now - looked_s) / self._measured_s
+            self._rate_noted_s = now if self._had_rivals else self._rate_noted_s
             self._harmless = self.bytes_s * _HARMLESS_S / MAX_CHUNK_BYTES if self._had_rivals else self._harmless
         self._is_card_busy = 2 * bytes_s > self.bytes_s
         self._had_rivals = self._has_rivals()

@@ -24,6 +24,7 @@ from towline.protocol.store import (
     BULK_BYTES,
     IN_DOUBT,
     Awaited,
+    AwaitTurn,
     BeginCollection,
     Bring,
     CheckRoot,
@@ -45,6 +46,7 @@ from towline.protocol.store import (
     Hold,
     JoinChains,
     LeaveReport,
+    LeaveTurn,
     ListKeys,
     Locate,
     MakeDurable,
@@ -115,7 +117,7 @@ _ROLES: list[tuple[tuple[type, ...], set[Role]]] = [
     ((Offer, Pull, Fetch, SealPack, Awaited, FollowCopies), {"store"}),
     ((Reserve, SurveyChunks, GetNames, ListKeys, GiveUp), {"store"}),
     ((FindBlobs, OpenPacks, HandOver, DropPack, WatchTurn, LeaveReport, Carry, Carried), {"proxy"}),
-    ((Bring, JoinChains), {"proxy"}),
+    ((Bring, JoinChains, AwaitTurn, LeaveTurn), {"proxy"}),
     ((WarmUp,), {"proxy", "store"}),
     ((MakeDurable, CheckRoot, BeginCollection, MarkRoots, CheckRoots, Sweep, NoteHalt), {"coordinator"}),
     ((ReadMirror, UpdateMirror, RefillMirror), {"coordinator"}),
@@ -257,7 +259,7 @@ class Requests:
             is_small = sum(header.sizes) < BULK_BYTES and not header.is_part
             kind = Kind.SMALL if is_small else Kind.REPEAT if request.is_repeat else Kind.USUAL
             if wire.peer.site == self._site:
-                async with self._intake.receiving(transfer, kind, wire, header) as chunks:
+                async with self._intake.receiving(transfer, kind, wire, header, (wire.peer, request.turn)) as chunks:
                     yield chunks
                 return
         else:
@@ -341,6 +343,12 @@ class Requests:
             case WatchTurn():
                 transfer = self._line.write(request.hold, request.urgency, request.priority)
                 return await self._file_system.watch(transfer, request.node, request.is_paused, request.wrote_bytes)
+            case AwaitTurn():
+                transfer = self._line.write(request.hold, request.urgency, request.priority)
+                return await self._intake.keep_turn(transfer, (peer, request.turn))
+            case LeaveTurn():
+                self._intake.drop_turn((peer, request.turn))
+                return None
             case CompareTallies():
                 return self._line.compare(peer.name, request.own)
             case Steer():
