@@ -85,7 +85,7 @@ async def test_a_source_that_cannot_read_its_disk_is_not_taken_to_have_lost_the_
 async def test_the_messages_of_one_request_share_a_file(pair):
     client = pair.client("a")
     chunks = {digest_of(data): data for data in map(os.urandom, [3_000_001, 900] * 8)}
-    await client.writer("a", CUT)._put_at(client._fleet.servers("a")[0], chunks)
+    await client.writer("a", CUT).put_at(client._fleet.servers("a")[0], chunks)
     assert len(pair.blobs("a")) == 1
     await assert_readable(client, chunks)
 
