@@ -216,7 +216,9 @@ class Callee:
                 raise Revoked(answer.refusal)
             if answer.refusal is not None:
                 raise (Unreachable if answer.final else ConnectionError)(answer.refusal)
-            return Link(sock, self.peer, key, answer.key, is_shared=request.is_shared, is_roundabout=answer.is_roundabout)
+            return Link(
+                sock, self.peer, key, answer.key, is_shared=request.is_shared, is_roundabout=answer.is_roundabout
+            )
 
     def close(self) -> None:
         self._tls.sock.close()
