@@ -75,9 +75,9 @@ BROKEN = {
     ),
     "a receive takes the newest message that fits": (
         *(3, "out of order", WIDE, leave_alone),
-        *("native/fabric/transport/receiving.c", "if (!*at) return push(posted_like(receive), op_copy(receive));"),
-        "if (!*at) return push(posted_like(receive), op_copy(receive));"
-        "for (struct op **on = at; *on; on = &(*on)->next) if (matches(receive, *on)) at = on;",
+        *("native/fabric/transport/receiving.c", "if (!message) return add_posted(op_copy(receive));"),
+        "if (!message) return add_posted(op_copy(receive));"
+        "for (struct op *on = message; on; on = on->next) if (matches(receive, on)) message = on;",
     ),
     "one copy counts": (
         *(4, "is whole only at", NARROW, fill_all_storage_but_its_own),
