@@ -120,7 +120,7 @@ async def test_a_delivered_file_is_dropped_without_being_laid_out(job):
 
 
 async def test_nothing_is_deferred_for_the_processes_of_an_earlier_release(job, monkeypatch):
-    monkeypatch.setattr("tests.files.nodes.LEVEL", Since.DEFERRED_FILES - 1)
+    job.level = Since.DEFERRED_FILES - 1
     a, _ = await job.start(2)
     await a.shell("touch f")
     saved = await job.cut()

@@ -71,8 +71,8 @@ async def test_pages_of_files_last_through_cuts_and_moves_between_sites(tmp_path
     assert {str(path.relative_to(output)): path.read_text() for path in output.glob("*/*")} == expected
 
 
-async def test_a_job_of_an_earlier_release_keeps_its_limit_and_has_a_small_directory_brought(job, monkeypatch):
-    monkeypatch.setattr("tests.files.nodes.LEVEL", Since.MORE_FILES - 1)
+async def test_a_job_of_an_earlier_release_keeps_its_limit_and_has_a_small_directory_brought(job):
+    job.level = Since.MORE_FILES - 1
     for number in range(200):
         (job.inputs / str(number)).write_text("A")
     (a,) = await job.start(1)
