@@ -149,3 +149,34 @@ def test_no_periodic_cut_is_taken_just_before_the_end():
     ending = Ensemble(time_s=1.2 * due_s)
     ending.run(int(1.2 * due_s))
     assert len(ending.periodic) == 3
+
+
+def test_a_member_beyond_its_estimate_displaces_nobody_if_a_free_pilot_will_see_it_out():
+    ensemble = Ensemble(spares="y", time_s=3000, speed=slow_at("f", 0.9))
+    ensemble.scheduler.tell(ensemble.now_s, ended("a", "y", "released"))
+    ensemble.run(4000)
+    ensemble.scheduler.tell(ensemble.now_s, ensemble.running("a", "f", ends_in_s=3, warned=True))
+    ensemble.scheduler.tell(ensemble.now_s, ensemble.running("a", "z", ends_in_s=2500, host_name="z"))
+    ensemble.run(20)
+    assert ensemble.moves == [("f", "z")]
+
+
+def test_members_beyond_their_estimate_are_expected_to_end_about_where_the_first_has():
+    ensemble = Ensemble(time_s=300)
+    ensemble.run(1000)
+    job = ensemble.scheduler.state.jobs["b"]
+    assert job.likely_left_s(ensemble.now_s) > 600
+    ensemble.end("a")
+    ensemble.run(40)
+    assert job.likely_left_s(ensemble.now_s) < 150
+
+
+def test_a_site_says_when_its_jobs_stand_still_for_want_of_new_pilots():
+    ensemble = Ensemble(spares="")
+    ensemble.run(600)
+    ensemble.scheduler.tell(ensemble.now_s, ended("a", "b", "lost"))
+    ensemble.run(40)
+    assert ensemble.scheduler.bottleneck(ensemble.now_s, "a") is None
+    ensemble.run(600)
+    said = ensemble.scheduler.bottleneck(ensemble.now_s, "a")
+    assert said.startswith("jobs that leave it wait for new slots for 7% of their time, and it has 7 of the 8 nodes")

@@ -298,7 +298,7 @@ class SiteStatus(Record):
     sent_bytes: int = 0
     is_storage_known: bool = True  # False: its stores have not answered this leader, so those two figures are missing
     cost: float = 0.0  # of its slot-hours and of `sent_bytes`, at the deployment's prices
-    bottleneck: str | None = None  # how its storage, uplink or quota holds jobs back, and what would help
+    bottleneck: str | None = None  # how its storage, uplink, queue or quota holds jobs back, and what would help
     limits: LimitsCheck | None = None  # as its agent found them when it joined
     stores: list[str] = []  # the addresses of its store servers
     network: str = ""  # what its nodes use between them, and why

@@ -1,6 +1,7 @@
-"""Says when a site's storage, uplink or quota holds jobs back, and what would help."""
+"""Says when a site's storage, uplink, queue or quota holds jobs back, and what would help."""
 
 import math
+from collections import Counter
 
 from towline.scheduler import costs
 from towline.scheduler.estimates import Bandwidth
@@ -9,17 +10,22 @@ from towline.scheduler.sites import Site
 from towline.scheduler.state import State
 from towline.scheduler.wording import duration, rate
 
-TELLING_SHARE = 0.02  # an uplink is reported once jobs wait for it for this share of their time
+TELLING_SHARE = 0.02  # an uplink or a queue is reported once jobs wait for it for this share of their time
+TELLING_PATIENCES = 4  # and a queue only once their waits add up to so long
 LATE = 2  # storage is reported once unsaved work is this many times the jobs' interval between cuts
 NEARLY_FULL = 0.1
 
 
 def review(state: State) -> None:
-    """Keeps moving averages of how many of each site's jobs run, and how many stand still for its uplink."""
+    """Keeps moving averages of how many of each site's jobs run, and how many stand still for its uplink or slots."""
     kept = math.exp(-state.tick_s / state.timing.bottleneck_memory_s)
     uncounted = (job for job in state.jobs.values() if job.phase != "running" and job.cuts.stored)
     stopped = [job.cuts.stored[-1] for job in uncounted if state.can_count(job)]  # the others wait for no link
+    seekers = (job for user in state.users.values() for job in user.seekers)
+    homeless = Counter(job.stay.site for job in seekers if job.needs_only_slots)
     for site in state.sites.values():
+        site.ran_s = kept * site.ran_s + state.tick_s * len(site.jobs)
+        site.awaited_slots_s = kept * site.awaited_slots_s + state.tick_s * homeless[site] * site.open
         waiting = sum(site in cut.sites for cut in stopped) if site.gives_cuts else 0
         site.jobs_awaiting_uplink = kept * site.jobs_awaiting_uplink + waiting
         site.jobs_seen = kept * site.jobs_seen + waiting + len(site.jobs)
@@ -47,6 +53,12 @@ def at(state: State, site: Site) -> list[str]:
             f"its jobs stand still for {share:.0%} of their time while checkpoints leave it"
             f"{shown and f' at {shown}'}; "
             "a faster link or longer wall limits would help"
+        )
+    if site.awaited_slots_s > max(TELLING_SHARE * site.ran_s, TELLING_PATIENCES * state.timing.patience_s):
+        share = site.awaited_slots_s / (site.awaited_slots_s + site.ran_s)
+        found.append(
+            f"jobs that leave it wait for new slots for {share:.0%} of their time, and it has {site.running_nodes} of "
+            f"the {site.stated_node_limit} nodes that it may hold; more nodes or longer pilots would help"
         )
     if storage.is_tight(NEARLY_FULL):
         full = min(1 - storage.spare_bytes / storage.quota_bytes, 1.0)

@@ -207,7 +207,7 @@ class Scheduler:
         return explain.pilot_reason(self.state, known) if known else ""
 
     def bottleneck(self, now_s: float, site: str) -> str | None:
-        """How the site's storage, uplink or quota holds jobs back, and what would help."""
+        """How the site's storage, uplink, queue or quota holds jobs back, and what would help."""
         self.state.advance(now_s)
         return "; ".join(bottlenecks.at(self.state, self.state.sites[site])) or None
 

@@ -340,7 +340,7 @@ def gain(job: Job, gang: Gang, better: Gang, now_s: float) -> float:
 def worth(job: Job, gang: Gang, now_s: float) -> float:
     """Useful run time per second on this gang, discounted for paid slots and for storage that takes no cuts."""
     one_move_s = move_s(job, gang.sites)
-    life_s, left_s = gang.deadline_s - now_s, job.left_s(now_s)
+    life_s, left_s = gang.deadline_s - now_s, job.stay_left_s(now_s)
     stay_s = max(min(life_s, left_s, 86400.0), one_move_s)
     overhead = (fetch_s(job, gang.sites) + (one_move_s if life_s < left_s else 0.0)) / stay_s
     overhead += risk(job, gang) + step_cost(job, gang)

@@ -184,6 +184,7 @@ class EventHandlers:
                 job.ended = True
                 state.drop_claim(job)
                 state.wind_down(job)
+                job.user.ended_work_s = max(job.user.ended_work_s, job.progress.stopped_at_work_s)
                 self._forget_if_done(job)
             case events.CutStored():
                 self._transfers.stored(job, event)

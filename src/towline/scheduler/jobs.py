@@ -133,6 +133,7 @@ class User:
     is_ensemble: bool = True  # all its jobs have the same estimate
     most_jobs: int = 0  # that it has had at once
     run_s: float | None = None  # of a member, if it has an ensemble of some size: the estimate, until one outruns that
+    ended_work_s: float = 0.0  # the most that one of its jobs had done when it ended
     kins: dict[str, Kin] = field(default_factory=dict)
     ahead_s: float = 0.0  # a job with less than this left to run is ahead of most of the others
     behind_s: float = 0.0  # a job with more than this left to run is behind most of the others
@@ -184,6 +185,7 @@ class Progress:
     base_s: float = 0.0
     at_s: float = 0.0
     speed: float = 0.0
+    stopped_at_work_s: float = 0.0  # `Job.work_s` when it was last stopped
     stalled: bool = False
     has_exited: bool = False  # its output waits on its nodes for a store
 
@@ -489,6 +491,10 @@ class Job:
         done_s = self.done_s(now_s)
         most_s = done_s + left_s
         return math.sqrt(most_s * max(done_s, most_s / OVERESTIMATE)) - done_s
+
+    def stay_left_s(self, now_s: float) -> float:
+        """What to compare places by. Members that have outrun their estimate do not run for ever."""
+        return self.left_s(now_s) if self.user.run_s is None else self.likely_left_s(now_s)
 
     def slack_s(self, now_s: float) -> float:
         """How much time it can lose without delaying the end of its user's work."""

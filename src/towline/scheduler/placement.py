@@ -267,7 +267,7 @@ class Placement:
         else:
             return False
         at_once = min(MOVES_AT_ONCE + behind_moves // MOVES_PER_TRADE, MOST_TRADES)
-        least_worth = usual_worth * (1 + costs.usual_move_s(job) / max(job.left_s(now_s), 1.0))
+        least_worth = usual_worth * (1 + costs.usual_move_s(job) / max(job.stay_left_s(now_s), 1.0))
         safer = (other for other in ahead if other.gang and costs.worth(job, other.gang, now_s) > least_worth)
         why = "it had time in hand, and gave its safer slots to job"
         return self._displace(job, safer, why, at_once, is_trade=True)

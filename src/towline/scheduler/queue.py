@@ -57,11 +57,11 @@ def update_horizons(state: State) -> None:
 
 
 def _members_run_s(state: State, user: User) -> float | None:
-    """Members that outrun their estimate are expected to overrun by as much again."""
+    """Members that outrun their estimate, and those that have ended, are expected to overrun by as much again."""
     user.most_jobs = max(user.most_jobs, len(user.jobs))
     if not user.is_ensemble or user.most_jobs < LEAST_MEMBERS or not (time_s := next(iter(user.jobs)).spec.time_s):
         return None
-    most_s = max(job.work_s(state.now_s) for job in user.jobs)
+    time_s, most_s = max(time_s, user.ended_work_s), max(job.work_s(state.now_s) for job in user.jobs)
     return max(time_s, 2 * most_s - time_s + (state.tick_s if most_s > time_s else 0.0))
 
 

@@ -121,6 +121,7 @@ class Site:
         self.unplanned_bytes_s = 0.0  # of cuts that must be copied because pilots are lost
         self.link_queue_s = 0.0  # how long the copies would take that stopped jobs queue for
         self.jobs_awaiting_uplink = self.jobs_seen = 0.0  # sums over recent ticks
+        self.ran_s = self.awaited_slots_s = 0.0  # recently, by its jobs and by those that have had to leave it
 
         self.processors = Processors.of(config.cpu_flags)
         self.node_memory_bytes = config.memory_per_node_bytes or math.inf  # of its largest node

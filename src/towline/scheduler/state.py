@@ -270,7 +270,7 @@ class State:
             job.wait.since_s = self.now_s
         job.wait.safe_until_s = -math.inf
         job.phase, job.departure, job.progress.stalled = "stopping", None, False
-        job.progress.has_exited = False
+        job.progress.has_exited, job.progress.stopped_at_work_s = False, job.work_s(self.now_s)
         job.cuts.due_s = job.stay.leave_at_s = math.inf
         job.progress.base_s, job.progress.speed = job.cuts.stored_s, 0.0
         self.changed = True
