@@ -10,7 +10,7 @@ import pytest
 
 from tests.store.steps import CUT
 from towline.store.api import MAX_CHUNK_BYTES, digest_of
-from towline.store.pool import borrow, finish, finished_digest
+from towline.store.pool import borrow, finish, finished_digest, release_idle
 from towline.store.server.blobs import DiskBlobs
 
 
@@ -68,3 +68,13 @@ async def test_chunks_return_to_the_pool_without_a_garbage_collection(site):
                 await asyncio.sleep(0.01)
     finally:
         gc.enable()
+
+
+@pytest.mark.parametrize("size", [200_000, 2 << 20, MAX_CHUNK_BYTES, MAX_CHUNK_BYTES + 20])
+def test_buffers_that_were_mapped_together_are_lent_and_freed_one_by_one(size):
+    views = [filled(bytes([number]) * size) for number in range(20)]
+    del views[::2]
+    release_idle()
+    others = [filled(b"x" * size) for _ in range(10)]
+    assert all(view == bytes([2 * at + 1]) * size for at, view in enumerate(views))
+    assert all(view == b"x" * size for view in others)

@@ -65,6 +65,9 @@ class Pages(Protocol):
     def expect_only(self, chunks: Sequence[Sequence[Digest]]) -> None:
         """Names all of them, by process, each in the order of their use."""
 
+    def take(self, chunk: Digest) -> Data | None:
+        """In place of `get`, for one that is in this node's memory already."""
+
     async def wait_for(self, chunk: Digest) -> None:
         """Returns once `get` would not have to wait for a copy to this site."""
 

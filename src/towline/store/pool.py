@@ -7,6 +7,7 @@ the last view of it has gone, so no thread, not even a cancelled cut's, can meet
 import contextlib
 import ctypes
 import mmap
+import os
 import weakref
 from collections import deque
 from collections.abc import Sequence
@@ -19,17 +20,45 @@ _HUGE_PAGE_BYTES = 2 << 20
 _SEALED_BYTES = MAX_CHUNK_BYTES + mmap.PAGESIZE  # for the largest chunk in its frame
 _MAX_IDLE_BYTES = {1 << bits: 16 << 20 for bits in range(17, 21)} | {2 << 20: 128 << 20, 4 << 20: 384 << 20}
 _MAX_IDLE_BYTES[_SEALED_BYTES] = 128 << 20
-_idle = {size_bytes: deque[mmap.mmap](maxlen=most // size_bytes) for size_bytes, most in _MAX_IDLE_BYTES.items()}
+_SLAB_BYTES = 64 << 20
+
+_Memory = ctypes.Array[ctypes.c_ubyte]
+_idle = {size_bytes: deque[_Memory](maxlen=most // size_bytes) for size_bytes, most in _MAX_IDLE_BYTES.items()}
+_untouched = {size_bytes: deque[_Memory]() for size_bytes in _MAX_IDLE_BYTES}  # these take only addresses
+
+_libc = ctypes.CDLL(None, use_errno=True)
+_libc.mmap.restype = ctypes.c_long
+_libc.mmap.argtypes = [ctypes.c_long] * 6
+_libc.madvise.argtypes, _libc.munmap.argtypes = [ctypes.c_long] * 3, [ctypes.c_long] * 2
 
 
-def _map(size_bytes: int) -> mmap.mmap:
-    """In huge pages as far as it fills them, since a disk takes direct I/O far faster in few pieces."""
-    if size_bytes < _HUGE_PAGE_BYTES:
-        return mmap.mmap(-1, size_bytes, mmap.MAP_PRIVATE)
-    memory = mmap.mmap(-1, size_bytes + -size_bytes % _HUGE_PAGE_BYTES, mmap.MAP_PRIVATE)  # only this gets aligned
-    with contextlib.suppress(OSError):
-        memory.madvise(mmap.MADV_HUGEPAGE, 0, size_bytes - size_bytes % _HUGE_PAGE_BYTES)
-    return memory
+def _map(size_bytes: int) -> list[_Memory]:
+    """New buffers, in huge pages as far as they fill them, since a disk takes direct I/O far faster in few pieces.
+
+    A change to the mappings waits for other threads' first touches, each of which may take a virtual machine 10 ms.
+    So it is made for several buffers at once, and not by the module `mmap`, which would keep the interpreter's lock.
+    """
+    count = 1 if size_bytes % _HUGE_PAGE_BYTES else _SLAB_BYTES // size_bytes
+    # Linux aligns only a whole number of huge pages.
+    step_bytes = size_bytes + (-size_bytes % _HUGE_PAGE_BYTES if size_bytes > _HUGE_PAGE_BYTES else 0)
+    access, flags = mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS
+    if (start := _libc.mmap(0, count * step_bytes, access, flags, -1, 0)) == -1:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    if huge_bytes := count * size_bytes // _HUGE_PAGE_BYTES * _HUGE_PAGE_BYTES:
+        _libc.madvise(start, huge_bytes, mmap.MADV_HUGEPAGE)
+    buffers = [(ctypes.c_ubyte * size_bytes).from_address(start + at * step_bytes) for at in range(count)]
+    for buffer in buffers:
+        weakref.finalize(buffer, _libc.munmap, ctypes.addressof(buffer), step_bytes).atexit = False
+    return buffers
+
+
+def _take(size_bytes: int) -> _Memory:
+    for buffers in (_idle[size_bytes], _untouched[size_bytes]):
+        with contextlib.suppress(IndexError):
+            return buffers.pop()  # the newest, which may still be in the processor's cache
+    first, *others = _map(size_bytes)
+    _untouched[size_bytes].extend(others)
+    return first
 
 
 def borrow(size_bytes: int) -> memoryview:
@@ -39,13 +68,9 @@ def borrow(size_bytes: int) -> memoryview:
     capacity_bytes = (
         _SEALED_BYTES if MAX_CHUNK_BYTES < size_bytes <= _SEALED_BYTES else 1 << (size_bytes - 1).bit_length()
     )
-    idle = _idle[capacity_bytes]
-    try:
-        memory = idle.pop()  # the newest, which may still be in the processor's cache
-    except IndexError:
-        memory = _map(capacity_bytes)
-    loan = (ctypes.c_ubyte * capacity_bytes).from_buffer(memory)
-    weakref.finalize(loan, idle.append, memory)
+    memory = _take(capacity_bytes)
+    loan = type(memory).from_buffer(memory)
+    weakref.finalize(loan, _idle[capacity_bytes].append, memory)
     return memoryview(loan).cast("B")[:size_bytes]
 
 

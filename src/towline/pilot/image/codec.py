@@ -83,10 +83,10 @@ class OpenChunk:
         return finish(data) if len(data) >= LEAST_POOLED_BYTES else bytes(data)
 
 
-def decode(key: Key, chunk: Data, slots: npt.NDArray[np.uint16], out: memoryview) -> Table:
-    """Puts the pages in those slots into `out`, and returns the fingerprints of what it put there."""
-    prints = np.empty(len(slots), FINGERPRINT)
-    assert len(out) >= len(slots) * PAGE_BYTES
+def decode(key: Key, chunk: Data, slots: npt.NDArray[np.uint16], out: memoryview, prints: Table | None = None) -> Table:
+    """Puts the pages in those slots into `out`, and returns the fingerprints of what it put there, in `prints`."""
+    prints = np.empty(len(slots), FINGERPRINT) if prints is None else prints
+    assert len(out) >= len(slots) * PAGE_BYTES and len(prints) == len(slots)
     places = (_address(slots), len(slots), _address(out), _address(prints))
     if not _native.decode_pages(key.address, _address(chunk), memoryview(chunk).nbytes, *places):
         raise CannotRestore("a chunk of memory does not hold the pages that its image says it does")

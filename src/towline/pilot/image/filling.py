@@ -1,5 +1,6 @@
 """Fills a restored process's memory from chunks, in whatever order they arrive, and checks the result as a whole."""
 
+import itertools
 import mmap
 import os
 import queue
@@ -22,7 +23,7 @@ from towline.protocol.base import Digest
 from towline.store.api import Data
 
 WINDOWS_FD = 0  # in the process, which has no descriptors of its own yet
-_WINDOWS = 32
+WINDOWS = 32
 _WINDOW_PAGES = 1024  # one preadv can scatter them to at most this many places
 _WINDOW_BYTES = _WINDOW_PAGES * PAGE_BYTES
 
@@ -32,10 +33,10 @@ class Windows:
 
     def __init__(self) -> None:
         self.buffer = Buffer()
-        os.ftruncate(self.buffer.fd, _WINDOWS * _WINDOW_BYTES)
+        os.ftruncate(self.buffer.fd, WINDOWS * _WINDOW_BYTES)
         self.view = memoryview(mmap.mmap(self.buffer.fd, 0))
         self.free: queue.LifoQueue[int] = queue.LifoQueue()  # offsets; a window costs memory only once it is used
-        for number in range(_WINDOWS):
+        for number in range(WINDOWS):
             self.free.put(number * _WINDOW_BYTES)
 
 
@@ -63,9 +64,9 @@ def inherit(filling: Filling, template: Filling, kept: Sequence[Stretch]) -> Non
     filling.inherit(template, kept)
 
 
-def _runs_of(addresses: npt.NDArray[np.int64]) -> npt.NDArray[np.int64]:
-    """A row with the address and length of each run of pages."""
-    starts = run_starts(np.diff(addresses) == PAGE_BYTES)
+def _runs_of(addresses: npt.NDArray[np.int64], starts: npt.NDArray[np.int64] | None = None) -> npt.NDArray[np.int64]:
+    """A row with the address and length of each run of pages, which is an array of struct iovec."""
+    starts = run_starts(np.diff(addresses) == PAGE_BYTES) if starts is None else starts
     return np.column_stack((addresses[starts], np.diff(starts, append=len(addresses)) * PAGE_BYTES))
 
 
@@ -84,6 +85,13 @@ class _Encoded:
         self._order = np.argsort(self._addresses, kind="stable")
         pages_before = np.concatenate(([0], np.cumsum(runs["count"], dtype=np.int64)))
         self._firsts = pages_before[np.cumsum([0, *(len(use.runs) // RUN.itemsize for use in memory.chunks)])].tolist()
+        # Worked out for all parts at once, since NumPy hands the interpreter's lock to another thread at each step.
+        parts = [at for first, end in itertools.pairwise(self._firsts) for at in range(first, end, _WINDOW_PAGES)]
+        continues = np.diff(self._addresses, prepend=0) == PAGE_BYTES
+        continues[parts] = False
+        self._runs = _runs_of(self._addresses, starts := np.flatnonzero(~continues))
+        parts.append(len(self._addresses))
+        self._first_runs = dict(zip(parts, np.searchsorted(starts, parts).tolist(), strict=True))  # by page
 
     def addresses(self) -> npt.NDArray[np.int64]:
         return self._addresses[self._order]
@@ -109,7 +117,8 @@ class _Encoded:
 
     def _fill_part(self, chunk: Data, part: slice, offset: int) -> None:
         window, addresses = self._windows.view[offset : offset + _WINDOW_BYTES], self._addresses[part]
-        self._prints[part] = codec.decode(self._key, chunk, self._slots[part], window)
+        codec.decode(self._key, chunk, self._slots[part], window, self._prints[part])
+        vectors = self._runs[self._first_runs[part.start] : self._first_runs[part.stop]]
         if len(self._inherited):
             nearest = np.searchsorted(self._inherited, addresses).clip(max=len(self._inherited) - 1)
             is_there = are_equal(self._inherited_prints[nearest], self._prints[part])
@@ -118,7 +127,7 @@ class _Encoded:
                 return
             decoded = np.frombuffer(window, np.uint8).reshape(-1, PAGE_BYTES)
             decoded[: len(needed)], addresses = decoded[needed], addresses[needed]
-        vectors = _runs_of(addresses)  # an array of struct iovec
+            vectors = _runs_of(addresses)
         with self._remote.session():
             at = self._remote.write(SCRATCH_START, vectors.tobytes())
             if self._remote.call(Call.PREADV, WINDOWS_FD, at, len(vectors), offset) != len(addresses) * PAGE_BYTES:

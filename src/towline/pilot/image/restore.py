@@ -19,7 +19,7 @@ from towline.pilot.contracts import NodeContext
 from towline.pilot.image import clocks, limits, rebuild
 from towline.pilot.image.cell_memory import Holder, end_of_views
 from towline.pilot.image.copies import Copies, get_file
-from towline.pilot.image.filling import WINDOWS_FD, Filling, Windows, filling_for, inherit
+from towline.pilot.image.filling import WINDOWS, WINDOWS_FD, Filling, Windows, filling_for, inherit
 from towline.pilot.image.paths import Roots
 from towline.pilot.image.rank_parent import RankParent
 from towline.pilot.image.records import IMAGE_VERSION, CannotRestore, NodeImages, Place, ProcessState, RankImage, decode
@@ -36,6 +36,7 @@ from towline.store.api import Reader
 
 _CHUNKS_AT_ONCE, _CHUNKS_AT_ONCE_A_PROCESS = 32, 12
 _FILLS_A_PROCESS = 2  # one chunk is decoded while the process reads the one before
+_FILLS_A_CORE = 3
 _SEAL_WRITE, _SEAL_FUTURE_WRITE, _F_ADD_SEALS = 8, 16, 1033
 _Result = TypeVar("_Result")
 _Arguments = TypeVarTuple("_Arguments")
@@ -111,6 +112,10 @@ class Restored(NamedTuple):
     time: clocks.RankClocks
 
 
+def _fills_at_once() -> int:
+    return min(WINDOWS, _FILLS_A_CORE * len(os.sched_getaffinity(0)))
+
+
 @dataclass
 class Restoration:
     """The restore of one node's ranks. However it ends, the caller calls `close` and dismisses all in `trees`."""
@@ -136,6 +141,7 @@ class Restoration:
     _shared: dict[int, dict[int, int]] = field(default_factory=dict)  # by rank, as for `reopen_all`
     _windows: Windows = field(default_factory=Windows)
     _fetching: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(_CHUNKS_AT_ONCE))
+    _filling: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(_fills_at_once()))
 
     async def _run(self, function: Callable[[*_Arguments], _Result], *arguments: *_Arguments) -> _Result:
         return await asyncio.get_running_loop().run_in_executor(self.threads, function, *arguments)
@@ -309,14 +315,19 @@ class Restoration:
         return filling
 
     async def _fill(self, filling: Filling) -> None:
+        """A chunk that is at hand needs no turn to fetch, or a few processes would hold all of those."""
         turns, pages = asyncio.Semaphore(_FILLS_A_PROCESS), self.context.pages
 
         async def fill(index: int) -> None:
-            if pages:  # outside the turn, or a rank whose chunks come last would hold up the others
+            if pages:
+                async with turns, self._filling:
+                    if (chunk := pages.take(filling.chunks[index])) is not None:
+                        return await self._run(filling.fill, index, chunk)
+                # Outside the turns, or a rank whose chunks come last would hold up the others.
                 await pages.wait_for(filling.chunks[index])
             async with self._fetching:
                 chunk = await (pages or self.context.reader).get(filling.chunks[index])
-                async with turns:
+                async with turns, self._filling:
                     await self._run(filling.fill, index, chunk)
 
         await for_each(range(len(filling.chunks)), fill, _CHUNKS_AT_ONCE_A_PROCESS)

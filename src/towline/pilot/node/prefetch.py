@@ -128,16 +128,20 @@ class PageChunks:
         finally:
             self._bringers -= 1
 
-    async def _bring(self, chunk: Digest) -> None:
-        def has_room() -> bool:
-            return not (self._cargo.is_full or (self._has_root.is_set() and self._cargo.size_bytes > _AHEAD_BYTES))
+    def _has_room(self) -> bool:
+        return not (self._cargo.is_full or (self._has_root.is_set() and self._cargo.size_bytes > _AHEAD_BYTES))
 
+    def _tell_of_room(self) -> None:
+        if self._has_room():
+            self._freed.notify()
+
+    async def _bring(self, chunk: Digest) -> None:
         async with self._turns:  # a chunk that is awaited is kept, room or not
-            await self._freed.until(lambda: has_room() or not self._is_lacking(chunk))
+            await self._freed.until(lambda: self._has_room() or not self._is_lacking(chunk))
         if self._is_lacking(chunk):
             await self._arrivals.wait_for(chunk)
         async with self._turns:
-            await self._freed.until(lambda: has_room() or not self._is_lacking(chunk))
+            await self._freed.until(lambda: self._has_room() or not self._is_lacking(chunk))
             if self._is_lacking(chunk):
                 self._reading[chunk] = reading = self._tasks.start(self._read(chunk))
                 await reading
@@ -151,6 +155,12 @@ class PageChunks:
         finally:
             del self._reading[chunk]
 
+    def take(self, chunk: Digest) -> Data | None:
+        if (data := self._cargo.take(chunk)) is not None:
+            self._wanted.discard(chunk)
+            self._tell_of_room()
+        return data
+
     async def wait_for(self, chunk: Digest) -> None:
         if chunk not in self._cargo and chunk not in self._reading:
             await self._arrivals.wait_for(chunk)
@@ -160,7 +170,7 @@ class PageChunks:
             await asyncio.wait([reading])
         self._wanted.discard(chunk)
         data = self._cargo.take(chunk)
-        self._freed.notify()
+        self._tell_of_room()
         return await self._reader.get(chunk) if data is None else data
 
     def stop_waiting(self) -> None:
