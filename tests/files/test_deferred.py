@@ -119,7 +119,7 @@ async def test_a_delivered_file_is_dropped_without_being_laid_out(job):
     assert on_disks(job) == [[], ["f"]]
 
 
-async def test_nothing_is_deferred_for_the_processes_of_an_earlier_release(job, monkeypatch):
+async def test_nothing_is_deferred_for_the_processes_of_an_earlier_release(job):
     job.level = Since.DEFERRED_FILES - 1
     a, _ = await job.start(2)
     await a.shell("touch f")

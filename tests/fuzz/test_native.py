@@ -15,6 +15,7 @@ from tests.fuzz.test_decoders import mutated
 
 HERE = Path(__file__).parent
 EAGER, UNTAGGED, OFFER, TAKE, DATA, CREDIT, SOCKET_FOLLOWS, STAMP, WRITE, READ, NETWORK_FOLLOWS, RELAYED = range(12)
+WRITES = RELAYED + 1
 KINDS = [EAGER, UNTAGGED, OFFER, OFFER, TAKE, DATA, CREDIT, SOCKET_FOLLOWS, STAMP, EAGER, DATA, DATA, DATA]
 SIZES = [100, 0, 900, 3000, 0, 600, 0, 0, 0, 700, 4000, 4000, 4000]
 FRAMES = b"".join(struct.pack("<4QI2H", i, 1, size, 0, size // 2, KINDS[i], 0) for i, size in enumerate(SIZES))
@@ -29,12 +30,17 @@ ACCESSES = b"".join(
     ]
 )
 RELAYS = b"".join(struct.pack("<4QI2H", 7, 0, 300, 2 << 32 | to, 300, RELAYED, 0) for to in (0, 1, 3, 0))
+PIECES = b"".join(
+    struct.pack("<2QH", REGION_AT + at, 0, size) + bytes(size) for at, size in [(0, 8), (4056, 40), (9, 1)]
+)
+GATHERED = struct.pack("<4QI2H", 0, 0, len(PIECES), 0, len(PIECES), WRITES, 0) + PIECES
 SOCKETS = b"".join(bytes([rank, 0]) for rank in range(2, 48))  # more than a rank has room for
 EXAMPLES = {
     "frames": [
         *(bytes([carrier, *rest]) + FRAMES for carrier in range(3) for rest in ([255, 255, 7], [30, 40, 0])),
         *(bytes([carrier, 100, 40, 0]) + frames for carrier in range(3) for frames in (ACCESSES, RELAYS)),
         SOCKETS,
+        bytes([0, 100, 40, 0]) + struct.pack("<QII", 1, 1, len(GATHERED)) + GATHERED + bytes(64),  # as a record
         bytes([0, 100, 40, 0]) + struct.pack("<QII2Q", 1, 1, 116, 0, 7) + bytes(160),  # a parcel, as a record
     ],
     "pids": [

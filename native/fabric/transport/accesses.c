@@ -32,15 +32,24 @@ void access_begin(const struct op *access) {
         send_now(access, WRITE, access->flags & FI_INJECT);
 }
 
-static bool lies_in_region(const struct frame *frame) {
-    const struct op *region = ticket_holder(frame->data);
-    if (!region || region->kind != REGION || frame->tag < (uintptr_t)region->buffer) return false;
-    size_t offset = frame->tag - (uintptr_t)region->buffer;
-    return offset <= region->size && frame->size <= region->size - offset;
+static bool lies_in_region(uint64_t key, uint64_t address, uint64_t size) {
+    const struct op *region = ticket_holder(key);
+    if (!region || region->kind != REGION || address < (uintptr_t)region->buffer) return false;
+    size_t offset = address - (uintptr_t)region->buffer;
+    return offset <= region->size && size <= region->size - offset;
+}
+
+static void check_region(uint64_t key, uint64_t address, uint64_t size) {
+    if (!lies_in_region(key, address, size)) die("another rank's one-sided call reaches outside this rank's window");
 }
 
 struct op *access_arrives(int peer, const struct frame *frame) {
-    if (!lies_in_region(frame)) die("another rank's one-sided call reaches outside this rank's window");
+    if (frame->kind == WRITES) {
+        struct op *all = op_copy(&(struct op){.kind = WRITES, .peer = peer, .size = frame->length});
+        op_own_buffer(all);
+        return all;
+    }
+    check_region(frame->data, frame->tag, frame->size);
     struct op op = {.buffer = (char *)frame->tag, .peer = peer, .ticket = frame->ticket};
     if (frame->kind == READ) {
         op.kind = DATA;
@@ -54,12 +63,28 @@ struct op *access_arrives(int peer, const struct frame *frame) {
     return op_copy(&op);
 }
 
+/* Returns how many there were. */
+static uint64_t carry_out_gathered(struct op *all) {
+    uint64_t count = 0;
+    for (const char *at = all->buffer, *end = at + all->size; at < end; count++) {
+        const struct gathered_write *write = (const void *)at;
+        at += sizeof *write;
+        if (at > end || write->size > end - at) die("a damaged message has come from another rank");
+        check_region(write->key, write->address, write->size);
+        memcpy((void *)write->address, at, write->size);
+        at += write->size;
+    }
+    op_release_buffer(all);
+    return count;
+}
+
 void access_filled(struct op *op) {
     has_delivered = true;
     if (op->kind == READ) return finish_access(op);
     struct peer *peer = &peers[op->peer];
-    peer->writes_owed += op->data;
-    peer->owes_now |= op->data;
+    uint64_t finished = op->kind == WRITES ? carry_out_gathered(op) : op->data;
+    peer->writes_owed += finished;
+    peer->owes_now |= finished > 0;
     owe(op->peer, &peer->bulk_owed, op->size + OVERHEAD_BYTES);
     op_complete(op);
 }

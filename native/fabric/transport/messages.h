@@ -27,6 +27,7 @@ enum kind {
     READ,
     NETWORK_FOLLOWS,
     RELAYED, /* an EAGER parcel on its way to or from a relay. Its ticket has the sender above the receiver */
+    WRITES, /* several small ones. Each is a `struct gathered_write`, and then its bytes */
     /* never sent: */ REGION,
     WHOLE
 };
@@ -47,6 +48,12 @@ struct frame {
     uint8_t blocks_sender : 1;
 };
 _Static_assert(sizeof(struct frame) == 40, "checkpoints hold frames");
+
+struct gathered_write {
+    uint64_t address, key;
+    uint16_t size;
+} __attribute__((packed));
+enum { LONGEST_GATHERED_BYTES = 512, MOST_WRITES_BYTES = 8 << 10 }; /* of one write, and of a whole frame of them */
 
 struct queue {
     struct op *head, **tail;
@@ -73,6 +80,7 @@ extern struct peer {
     int64_t unmatched, small_offers; /* counts of the peer's messages that wait here */
     int64_t fewest_unmatched, held_ns; /* kept while the peer has small offers waiting */
     struct queue unconfirmed_writes; /* ours, oldest first */
+    size_t held_write_bytes; /* of ours, that wait for others to join them */
     uint64_t writes_owed; /* of its writes, carried out and not yet confirmed */
     struct files_stamp stamp; /* the last stamp sent to the peer */
 } * peers;

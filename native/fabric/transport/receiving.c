@@ -29,7 +29,7 @@ static void ask_for(struct op *message) {
 
 static void complete_if_whole(struct op *message) {
     if (message->moved < message->size) return;
-    if (message->kind == WRITE || message->kind == READ) return access_filled(message);
+    if (message->kind == WRITE || message->kind == WRITES || message->kind == READ) return access_filled(message);
     if (message->kind == RELAYED) return send_later(message);
     if (!message->matched) return;
     if (message->size > message->room) message->error = FI_ETRUNC;
@@ -242,6 +242,7 @@ static bool is_sound(int index, const struct frame *frame, const struct op *op) 
     case NETWORK_FOLLOWS:
     case STAMP: return !frame->length;
     case WRITE: return frame->length && frame->length <= frame->size;
+    case WRITES: return frame->length && frame->length == frame->size && frame->size <= MOST_WRITES_BYTES;
     case READ: return !frame->length && frame->size;
     default: return false;
     }
@@ -278,6 +279,7 @@ static void frame_begins(int index) {
         peer->in.op = op;
         break;
     case WRITE:
+    case WRITES:
     case READ: peer->in.op = access_arrives(index, frame); break;
     case RELAYED: peer->in.op = relayed_parcel_begins(frame); break;
     default: peer->in.op = message_begins(index, frame);

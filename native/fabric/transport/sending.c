@@ -51,11 +51,52 @@ static bool start_control_frame(int index) {
     return true;
 }
 
+/* A strided put comes as a write for each piece. Small ones that follow each other share a frame. */
+
+static bool may_gather(const struct op *op) {
+    return op && op->kind == WRITE && op->size <= LONGEST_GATHERED_BYTES && !op->moved &&
+           shim_level() >= SINCE_GATHERED_WRITES;
+}
+
+static size_t gathered_bytes(const struct op *write) { return sizeof(struct gathered_write) + write->size; }
+
+static bool start_frame_of_writes(int index) {
+    struct peer *peer = &peers[index];
+    size_t size = 0, most_bytes = MIN(MOST_WRITES_BYTES, limits.bulk_bytes / PIECES_PER_BULK_WINDOW);
+    for (struct op *write = peer->sends.head; may_gather(write); write = write->next) {
+        if (size && size + gathered_bytes(write) > most_bytes) break;
+        size += gathered_bytes(write);
+    }
+    if (!spend(&peer->bulk_spent, limits.bulk_bytes, size)) return false;
+    struct op *all = op_copy(&(struct op){.kind = WRITES, .peer = index, .size = size});
+    op_own_buffer(all);
+    queued_copies++;
+    for (char *at = all->buffer; at < all->buffer + size;) {
+        struct op *write = pull(&peer->sends, &peer->sends.head);
+        at = mempcpy(at, &(struct gathered_write){write->tag, write->data, write->size}, sizeof(struct gathered_write));
+        at = mempcpy(at, write->buffer, write->size);
+        queued_copies -= write->owns_buffer;
+        op_release_buffer(write);
+        push(&peer->unconfirmed_writes, write);
+    }
+    peer->out = (struct cursor){{.size = size, .length = size, .kind = WRITES}, 0, all};
+    return true;
+}
+
+/* A write that follows an unconfirmed one waits for the next poll, or until there are enough for a frame. */
+static bool waits_for_more(const struct op *op) {
+    struct peer *peer = &peers[op->peer];
+    if (!may_gather(op) || !peer->unconfirmed_writes.head) return false;
+    peer->held_write_bytes += gathered_bytes(op);
+    return peer->held_write_bytes + gathered_bytes(op) <= MOST_WRITES_BYTES;
+}
+
 static bool start_frame(int index) {
     if (start_control_frame(index)) return true;
     struct peer *peer = &peers[index];
     struct op *op = peer->sends.head;
     if (!op) return false;
+    if (may_gather(op) && may_gather(op->next)) return start_frame_of_writes(index);
     struct frame frame = {op->tag,
                           op->data,
                           op->size,
@@ -122,6 +163,7 @@ static bool write_to(int index) {
     struct peer *peer = &peers[index];
     struct cursor *out = &peer->out;
     bool moved = false;
+    peer->held_write_bytes = 0;
     while (peer->writing || (peer->writing = start_frame(index))) {
         size_t in_frame = MIN(out->done, sizeof out->frame), in_body = out->done - in_frame;
         struct iovec pieces[] = {
@@ -168,6 +210,7 @@ void send_now(const struct op *given, enum kind kind, bool copies_bytes) {
         if (op->size) memcpy(op->buffer, given->buffer, op->size);
         queued_copies++;
     }
+    if (waits_for_more(op)) return send_later(op);
     push(&peers[op->peer].sends, op);
     write_to(op->peer);
 }

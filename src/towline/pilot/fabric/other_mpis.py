@@ -19,6 +19,7 @@ _PARAMETERS = {
     "mtl_ofi_provider_include": "towline",
     "btl_ofi_provider_include": "towline",
     "btl_ofi_mode": "0",  # only one-sided calls
+    "btl_ofi_progress_threshold": "1000000",  # or it polls after each piece of a put, and none can share a frame
     "osc_rdma_acc_use_amo": "0",  # Open MPI would ask the provider for the unsigned minimum of signed numbers
     "coll": "basic,inter,libnbc,self,tuned",  # the others' order of additions follows the placement
     "op": "^avx",  # that component would be chosen by the first node's processor
