@@ -97,6 +97,7 @@ Each file records one decision: the problem, the options that were tried with th
 - [One end for every job](one-end-for-every-job.md)
 - [Stopping a job keeps its work](stopping-keeps-the-work.md)
 - [Work done, time lost and the last line](time-lost.md)
+- [Starting with a witness away](two-voters.md)
 - [Signals and `put`: each event is tied to a checkpoint](user-events.md)
 - [Nothing is deleted or delivered until the records are vouched for](vouched-records.md)
 - [Whose records they are, and how new](whose-records.md)

@@ -44,7 +44,7 @@ These tables give each row's outcome. A link leads to the bug's own file. An ope
 | A34 | A full store could not free a pack of which little was needed. | Open, with a test: [full-store-keeps-thin-packs](bugs/full-store-keeps-thin-packs.md). |
 | A35 | A home from a backup exports a credential that has been revoked since. | Open, with a test: [restored-home-exports-revoked-credential](bugs/restored-home-exports-revoked-credential.md). |
 | A36 | Two sound replicas answer nothing until the third is back. | Open, with a test: [two-sound-replicas-never-start](bugs/two-sound-replicas-never-start.md). |
-| A37 | A restarted lone coordinator waits for every witness. | Partly fixed, and the rest is open with a test: [restarted-coordinator-waits-for-every-witness](bugs/restarted-coordinator-waits-for-every-witness.md). |
+| A37 | A restarted lone coordinator waits for every witness. | Fixed for one absent server. The rest is open with a test: [restarted-coordinator-waits-for-absent-site](bugs/restarted-coordinator-waits-for-absent-site.md). |
 | A38 | A job at a silent site stood still for three times its uncopied work. | Partly fixed, and the rest is open with a test: [silent-site-pauses-beyond-patience](bugs/silent-site-pauses-beyond-patience.md). |
 | A39 | A healthy member is listed as silent. | Fixed: [quiet-member-is-listed-as-silent](bugs/quiet-member-is-listed-as-silent.md). |
 

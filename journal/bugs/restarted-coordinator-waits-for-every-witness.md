@@ -2,7 +2,9 @@
 
 It was a known bug, which a model reproduced. With one of the other site's two store servers down, `logs` of a completed job gets no answer.
 
-Open. One witness is enough to acknowledge a commit, so the absent one may be the only holder of a removal or a submission, and the
+Fixed where [a second voter can be had](../two-voters.md). [A whole site](restarted-coordinator-waits-for-absent-site.md) is still waited for.
+
+Before that, one witness was enough to acknowledge a commit, so the absent one may be the only holder of a removal or a submission, and the
 coordinator cannot know that its own disk is current. Needing both witnesses for each commit would stop submissions whenever one is down,
 which is the commoner fault.
 
@@ -17,7 +19,7 @@ Commands now name the server that is awaited, and say that starting it with an e
 
 On real daemons, nine commands that met the wait each named the server and the remedy, and the remedy ended it. `sites` and `drain` do not wait.
 
-## The part that is fixed
+## A server that has never run
 
 A server that is added beside earlier witnesses, and has never answered, is no longer waited for. The records list the servers that count. A new one is
 first listed as joining, and counts only once every earlier witness has that commit, so any of those can tell a coordinator with an older disk of it.
@@ -32,16 +34,3 @@ first listed as joining, and counts only once every earlier witness has that com
 
 It costs two small commits when a server joins. An added server cannot acknowledge anything while an earlier witness has been down or unwritable ever since it was
 added. Leases still need the mirrors of all sites but one, new ones included. Records without the list wait as before, and get it in their next term.
-
-## A quorum of witnesses was worked out, and not built
-
-A review proposed that a commit's term and number go to a majority of the other sites' store servers and agents before it is acknowledged. These are arguments, and nothing was run.
-
-| Option | What stands in the way |
-|---|---|
-| A majority | With three sites of two servers and an agent, a site that is cut off leaves three of six. Submissions would stop, which today they do not. |
-| Write to two, and start from all but one | Sound, and a lost site leaves two. With store servers alone it needs three of them away from the coordinator, so it does not help the usual lone coordinator, whose other site has two. It also stops submissions when only one witness is left. |
-| The same, with agents as further witnesses | Covers that case. But a standby agent does not know what the acting one has saved, so each would have to be written to by itself. Agents hear only of a proven term, and the proof would now need them first. |
-| Drop an absent witness from the list by a commit | That commit is then on the other witness alone, which may be the one that is away at the start. |
-
-The third is the one to build. It needs a small store of marks in every agent, which the control store reaches without the coordinator's state, and the same for the replicas' cold start.

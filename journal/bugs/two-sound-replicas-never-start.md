@@ -12,3 +12,5 @@ No rule can do better. Let a write reach B and C but not A, and let B come back 
 two sound replicas starts these too.
 
 On real daemons, twelve commands that met the wait each named the replica and the remedy, and the remedy ended it with the job's output kept.
+
+Marks at the sites' other daemons would help only if the third replica is away and its site is not: see [two voters](../two-voters.md#three-replicas).

@@ -192,6 +192,7 @@ def test_a_request_that_waits_for_a_witness_says_which_and_how_to_end_the_wait()
     scene.submit()
     scene.wait(5)
     scene.stores.servers["b"][1].stop(100)
+    scene.agents["b"][0].host.crash()  # which would stand in for it
     scene.replicas[0].host.crash()
     scene.replicas[0].start()
     with pytest.raises(Refusal, match=r"waits for store 1 at b, .* with an empty `path`"):

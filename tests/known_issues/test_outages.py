@@ -1,6 +1,7 @@
 """Waits that keep data safe, and work that has nowhere to go."""
 
 import asyncio
+import contextlib
 import json
 import subprocess
 import time
@@ -10,6 +11,7 @@ from tests.support.full_store import chunks_worth_after_a_collection
 from tests.support.lab import site, trace, wait_until
 from tests.support.scene import Scene
 from towline.protocol import api
+from towline.protocol.base import Refusal
 from towline.protocol.deployment import Timing
 
 TIMING = Timing(lease_s=4.0, patience_s=8.0)
@@ -66,13 +68,16 @@ def test_two_of_three_coordinators_answer_after_all_have_stopped(start_lab, tmp_
     return gives_result(lab, job)
 
 
-@known_issue("restarted-coordinator-waits-for-every-witness")
-def test_a_lone_coordinator_answers_after_a_restart_with_one_store_server_down(start_lab, tmp_path):
-    lab = start_lab(sites("east", "west"), timing=TIMING, stores=2, gateways=1)
-    lab.towline("wait", job := submit(lab, tmp_path, "--", "echo", "result"))
-    lab.fault("kill", daemon="store-west-1")
-    lab.fault("kill", daemon=coordinators(lab)[0], duration_s=1)
-    return gives_result(lab, job)
+@known_issue("restarted-coordinator-waits-for-absent-site")
+def test_a_lone_coordinator_answers_after_a_restart_with_one_of_three_sites_cut_off():
+    scene = Scene("abc", compute="b", mirrored=True)
+    scene.submit()
+    scene.faults.strike("site_cut_off", "c", 1000)
+    scene.replicas[0].host.crash()
+    scene.replicas[0].start()
+    scene.wait(100)
+    with contextlib.suppress(Refusal):
+        return scene.ask(api.GetJobs(ids=[]))
 
 
 @known_issue("silent-site-pauses-beyond-patience")

@@ -6,14 +6,16 @@ import io
 import os
 from dataclasses import dataclass
 from pathlib import Path
-from typing import TYPE_CHECKING, cast
+from typing import TYPE_CHECKING, Any, cast
 
 from tests.simulation.disks import flip_a_bit
 from tests.simulation.kernel import Host
 from tests.simulation.links import Network, pause
+from towline.net.link import Link
 from towline.protocol.identity import Identity
 from towline.protocol.providers import LocalConfig
 from towline.site.acting import ActingAgent
+from towline.site.marks import MarkFile
 from towline.site.saved_state import SavedState, encode_saved_state, load_saved_state
 
 if TYPE_CHECKING:
@@ -34,6 +36,22 @@ class _File:
         return "its disk"
 
 
+class Marks(MarkFile):
+    def __init__(self, agent: Any) -> None:
+        super().__init__(Path("its mark"))
+        self._agent = agent
+
+    def _read(self) -> bytes:
+        if self._agent.host.kernel.now_s < self._agent.failing_until_s and self._agent.failing_with == errno.EIO:
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        return self._agent.marks[-1]
+
+    def _write(self, data: bytes) -> None:
+        if self._agent.host.kernel.now_s < self._agent.failing_until_s:
+            raise OSError(self._agent.failing_with, os.strerror(self._agent.failing_with))
+        self._agent.marks.append(data)
+
+
 class Agent:
     def __init__(self, world: "World", site: str, index: int) -> None:
         self._world = world
@@ -42,11 +60,14 @@ class Agent:
         self.host.timer_grain_s = TIMER_GRAIN_S
         self.failing_until_s, self.failing_with = 0.0, errno.ENOSPC
         self.saved = [SavedState()]  # every version that its disk has held
+        self.marks = [b""]  # the same, of a lone coordinator's mark
         self.seen_at_s: dict[str, float] = {}  # what it finds of `host/sightings.py` at its next start
 
     def start(self, memory: SavedState, *, damaged: bool = False) -> None:
         data = encode_saved_state(memory)
         data = flip_a_bit(data, self._world.kernel.random) if damaged else data
+        if damaged or memory is not self.saved[-1]:  # `voters.py` tries older marks
+            self.marks.append(self.marks[-1][::-1] if damaged else b"")
         self.host.start(lambda: self._act(data))
 
     async def _act(self, saved: bytes) -> None:
@@ -68,5 +89,10 @@ class Agent:
         acting = ActingAgent(
             network, self._world.queues[self.host.site], SETTINGS, memory, save, may_greet, self.seen_at_s
         )
-        network.serve(self._config.address, acting.serve_proxy)
+        marks = Marks(self)
+
+        async def serve(link: Link) -> None:
+            await (marks.serve(link) if link.peer.role == "coordinator" else acting.serve_proxy(link))
+
+        network.serve(self._config.address, serve)
         await acting.failure

@@ -122,6 +122,15 @@ class Disk:
         has_table = self.database.execute("SELECT 1 FROM sqlite_master WHERE name = 'records'").fetchall()
         return bool(has_table and self.database.execute("SELECT 1 FROM records").fetchall())
 
+    def copy_mirror(self) -> dict[str, list[Any]]:
+        return {table: self.database.execute(f"SELECT * FROM {table}").fetchall() for table in ("records", "marks")}
+
+    def put_back_mirror(self, older: dict[str, list[Any]]) -> None:
+        for table, rows in older.items():
+            self.database.execute(f"DELETE FROM {table}")
+            for row in rows:
+                self.database.execute(f"INSERT INTO {table} VALUES ({', '.join('?' * len(row))})", row)
+
     def leftovers(self) -> list[str]:
         """Packs in which the index has no chunk."""
         if not self._blobs:  # a wiped disk has no index until its server starts

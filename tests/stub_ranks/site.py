@@ -8,11 +8,13 @@ import asyncio
 from tests.stub_ranks.proxy import StubProxy
 from towline.host.daemon import run_daemon
 from towline.host.home import Home
+from towline.net.link import Link
 from towline.net.network import Network
 from towline.protocol.base import PilotId
 from towline.protocol.identity import Identity
 from towline.protocol.providers import Listed, PilotRequest
 from towline.site.acting import ActingAgent
+from towline.site.marks import MarkFile
 from towline.site.saved_state import SavedState, load_saved_state, write_saved_state
 from towline.store.client import StoreClient
 
@@ -65,7 +67,12 @@ async def serve(home: Home, site: str, index: int) -> None:
         return True
 
     agent = ActingAgent(network, queue, config.provider, load_saved_state(file), save, always)
-    with await network.listen(config.agents[index].address, agent.serve_proxy):
+    marks = MarkFile(file.with_name("mark"))
+
+    async def on_link(link: Link) -> None:
+        await (marks.serve(link) if link.peer.role == "coordinator" else agent.serve_proxy(link))
+
+    with await network.listen(config.agents[index].address, on_link):
         while not agent.failure.done():
             await queue.step()
             await asyncio.sleep(LOOK_S)

@@ -37,7 +37,7 @@ def rotated(items: Sequence[T], start: int) -> list[T]:
     return [items[(start + step) % len(items)] for step in range(len(items))]
 
 
-def _host_of(address: str) -> str:
+def host_of(address: str) -> str:
     return address.rpartition(":")[0]
 
 
@@ -46,9 +46,9 @@ def gateway_order(gateways: Sequence[GatewayConfig], via: int, beside: str | Non
 
     Data that goes through a gateway on another host crosses a network card two more times.
     """
-    host = beside and _host_of(beside)
+    host = beside and host_of(beside)
     indexes = rotated(range(len(gateways)), via)
-    return sorted(indexes, key=lambda index: _host_of(gateways[index].address) != host)
+    return sorted(indexes, key=lambda index: host_of(gateways[index].address) != host)
 
 
 def is_roundabout(gateways: Sequence[GatewayConfig], index: int, beside: str | None) -> bool:
@@ -168,8 +168,8 @@ class Network:
         sites, me = self.deployment.sites, self.identity
 
         def has_choice(site: str, address: str | None) -> bool:
-            hosts = [_host_of(gateway.address) for gateway in sites[site].gateways] if site in sites else []
-            return len(hosts) > 1 and (address is None or hosts.count(_host_of(address)) != 1)
+            hosts = [host_of(gateway.address) for gateway in sites[site].gateways] if site in sites else []
+            return len(hosts) > 1 and (address is None or hosts.count(host_of(address)) != 1)
 
         return not (has_choice(endpoint.site, endpoint.address) or has_choice(me.site, self._own_store_address()))
 

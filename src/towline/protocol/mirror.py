@@ -1,4 +1,4 @@
-"""A lone coordinator's copy of its records on a store server. To the server the records are opaque."""
+"""A lone coordinator's copy of its records on a store server, to which they are opaque, and its mark at an agent."""
 
 from towline.protocol.base import Message, Record
 
@@ -44,3 +44,16 @@ class RefillMirror(Message):
 MirrorRequest = ReadMirror | UpdateMirror | RefillMirror
 
 MIRROR_PAGE_BYTES = 8 << 20
+
+
+class AgentMark(Record, frozen=True):
+    """How far a lone coordinator's records have got, as an agent remembers it. See `coordinator/control/quorum.py`."""
+
+    term: int = 0  # the highest that has begun
+    proven: tuple[int, int] = (0, 0)  # the term and revision of the newest commit that may have been promised
+
+
+class RaiseMark(Message):
+    """To any agent, acting or not. -> AgentMark: what it holds once each field is durably at least this high."""
+
+    mark: AgentMark = AgentMark()

@@ -25,6 +25,7 @@ from towline.protocol.identity import Identity
 from towline.protocol.pilot import Join
 from towline.protocol.site import REPLACED, AgentView, Watch
 from towline.site.acting import ActingAgent
+from towline.site.marks import MarkFile
 from towline.site.providers import open_provider
 from towline.site.saved_state import (
     SavedState,
@@ -46,6 +47,7 @@ class Agent:
         self._site, self._index, self._agents, self._settings = site, index, config.agents, config.provider
         self._network = Network(home, Identity("agent", str(index), site))
         self._file = home.resolve(config.agents[index].path) / "agent.json"
+        self._marks = MarkFile(self._file.with_name("mark"))
         self._saved_state, self._stamp = load_saved_state(self._file), secrets.token_hex(8)
         self._writing = asyncio.Lock()
         self._overdue_write: asyncio.Task[None] | None = None
@@ -184,7 +186,9 @@ class Agent:
             raise OSError(f"the disk of {self._file} has not answered for {limit_s:g} s")
 
     async def _serve(self, link: Link) -> None:
-        if link.peer.site != self._site or link.peer.role not in ("proxy", "agent"):
+        if link.peer.role == "coordinator":
+            await self._marks.serve(link)
+        elif link.peer.site != self._site or link.peer.role not in ("proxy", "agent"):
             link.close()
         elif link.peer.role == "agent":
             await Channel(link, Watch, self._show).wait_closed()

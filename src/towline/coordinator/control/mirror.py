@@ -66,6 +66,10 @@ class Mirror:
         self._backlog: dict[str, bytes | None] = {}  # all that has changed since `base`
         self._backlog_bytes = 0
 
+    @property
+    def vouches(self) -> bool:
+        return self.heard and self.had_proven_records
+
     def add(self, changes: Changes) -> None:
         """A record counts once however often it changes, or a long refill would always be followed by another."""
         replaced = {key: self._backlog[key] for key in changes if key in self._backlog}

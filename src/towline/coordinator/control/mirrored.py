@@ -10,6 +10,7 @@ with one site, all are.
   number. It then holds all that was ever replicated, and no other proven term has its number. If the records were
   last proven at another site, or never, other mirrors may have been their witnesses, so all must answer.
 - A server that has been added, and has never acknowledged a commit, need not answer: see `witnesses.py`.
+- Where a second voter can be had for each commit, any one witness need not answer: see `quorum.py`.
 - Records are ranked by their newest proven commit. So what an unproven term adds never hides a replicated commit.
 - But records that have halted never replace a copy that has got further: see `standing.py`.
 - A copy is checked against its checksum before it is used or passed on. A damaged one counts as empty, and with a
@@ -46,12 +47,14 @@ from towline.coordinator.control.lineage import (
     read_last_commit,
 )
 from towline.coordinator.control.mirror import Claim, Mirror, ask_claim, read_all
+from towline.coordinator.control.quorum import QUORUM_KEY, AgentVoter, Name, Quorum, Voter, address_of, choose_voters
 from towline.coordinator.control.standing import Standing
 from towline.coordinator.control.witnesses import WITNESSES_KEY, Witnesses
 from towline.coordinator.state.tables import META_KEY, read_meta
 from towline.host.backoff import growing_waits
-from towline.host.tasks import cancel_all, watched
+from towline.host.tasks import cancel_all, together, watched
 from towline.net.network import Network
+from towline.protocol.base import Endpoint
 from towline.store.api import StoreError
 from towline.store.fleet import Fleet
 from towline.store.remote import Server
@@ -61,7 +64,7 @@ log = logging.getLogger(__name__)
 MAX_SITES, SERVERS_PER_SITE = 3, 2
 REWRITE_ONE_MIRROR_EVERY_S = 3600.0
 _SITE_KEY = "~at"  # of the coordinator that last proved the records. Earlier releases stored none
-_OWN_KEYS = LINEAGE_KEY, LAST_COMMIT_KEY, _SITE_KEY, WITNESSES_KEY
+_OWN_KEYS = LINEAGE_KEY, LAST_COMMIT_KEY, _SITE_KEY, WITNESSES_KEY, QUORUM_KEY
 
 
 def _lasting_id(records: Changes) -> str:
@@ -138,11 +141,10 @@ class _Distrust:
 
 class MirroredStore:
     def __init__(self, local: ControlStore, network: Network, consent: Path | None = None) -> None:
-        self._local, self._consent = local, consent
+        self._local, self._network, self._consent = local, network, consent
         self._fleet = Fleet(network)
         self._wait_s = network.deployment.timing.mirror_wait_s
         self._copies = network.deployment.copies
-        self._site = network.identity.site
         sites = network.deployment.storage_sites[:MAX_SITES]
         self._servers = [server for site in sites for server in self._fleet.servers(site)[:SERVERS_PER_SITE]]
         self._witnesses = [each for each in self._servers if each.site != network.identity.site] or self._servers
@@ -182,7 +184,7 @@ class MirroredStore:
         if follower is not None:
             await follower.absorb(current.records)
             await follower.absorb(dict.fromkeys(_OWN_KEYS))
-        self._term = MirroredTerm(term, current, self._servers, self._witnesses, distrust, self._wait_s, self._site)
+        self._term = MirroredTerm(term, current, self._servers, self._witnesses, distrust, self._network)
         await self._term.begin()
         return self._term
 
@@ -279,11 +281,11 @@ class MirroredTerm:
         servers: list[Server],
         witnesses: list[Server],
         distrust: _Distrust,
-        wait_s: float,
-        site: str,
+        network: Network,
     ) -> None:
+        site = network.identity.site
         self.number, self.limit_bytes, self.confirm = local.number, local.limit_bytes, local.confirm
-        self._local, self._wait_s = local, wait_s
+        self._local, self._network, self._wait_s = local, network, network.deployment.timing.mirror_wait_s
         self._first = self._lineage = first = current.lineage
         self._checksum, self._distrust = current.checksum, distrust
         # What a mirror lacks of the records that the term began with, by the lineage that it may have.
@@ -305,16 +307,31 @@ class MirroredTerm:
         self._witnesses = Witnesses([mirror for mirror in self._mirrors if mirror.server in witnesses], listed)
         self._must_hear_all = not has_same_witnesses
         self._with_proof = {} if proven_at == site.encode() else {_SITE_KEY: site.encode()}
+        self._agents: list[AgentVoter] = []
+        voters = choose_voters(network.deployment, site, [Name("store", each.site, each.index) for each in witnesses])
+        self._quorum = Quorum(current.records.get(QUORUM_KEY), voters, self._make_voter)
         self._tasks: list[asyncio.Task[None]] = []
+
+    def _make_voter(self, name: Name) -> Voter | None:
+        if name.role == "store":
+            return next((each for each in self._mirrors if (each.server.site, each.server.index) == name[1:]), None)
+        if (address := address_of(self._network.deployment, name)) is None:
+            return None
+        self._agents.append(agent := AgentVoter(self._network, Endpoint(name.site, address), self.number, self._first))
+        return agent
 
     @property
     def unheard(self) -> list[Server]:
+        """The mirrors that may hold a promise which this term lacks."""
+        if self._is_proven or (self._quorum.vouches and not self._must_hear_all):
+            return []
         to_hear = list(self._mirrors) if self._must_hear_all else self._witnesses.to_hear
         return [mirror.server for mirror in to_hear if not mirror.heard]
 
     async def begin(self) -> None:
         await self._write({})
         works = [*itertools.starmap(self._follow, self._mirrors.items()), self._prove(), self._rewrite_mirrors()]
+        works += [agent.follow(self._progress.set) for agent in self._agents]
         self._tasks = [watched(asyncio.create_task(work)) for work in works]
         await self._mirrored()
 
@@ -361,8 +378,14 @@ class MirroredTerm:
 
     async def replicated(self) -> None:
         revision = self._lineage.revision
-        while not self._is_replicated(revision):
+        while not self._is_witnessed(revision) or not self._ask_quorum(max(revision, int(self._first_proven))):
             await self._await_progress()
+
+    def _ask_quorum(self, revision: int) -> bool:
+        """An agent's mark is raised only for commits that somebody waits for, since each costs it a sync."""
+        for agent in self._agents:
+            agent.raise_to(revision)
+        return self._quorum.has(revision)
 
     async def ended(self) -> None:
         """A mirror that was away at the start may turn out to be ahead. The next term catches up from it."""
@@ -393,18 +416,32 @@ class MirroredTerm:
                 news.set()
 
     async def _prove(self) -> None:
-        while self.unheard or all(each.revision < 0 for each in self._witnesses.counting):
+        while self.unheard or all(each.revision < 0 for each in self._witnesses.counting) or not self._quorum.has(0):
             await self._await_progress()
         self._is_proven = True
         try:
             await self._write({})
-            while not self._witnesses.are_all_counting:
-                if self._witnesses.advance(self._lineage.revision):
-                    await self._write(self._witnesses.record())
-                else:
-                    await self._await_progress()
+            await together([self._add_witnesses(), self._change_voters()])
         except Deposed:
             self._overtaken.set()
+
+    async def _add_witnesses(self) -> None:
+        while not self._witnesses.are_all_counting:
+            if self._witnesses.advance(self._lineage.revision):
+                await self._write(self._witnesses.record())
+            else:
+                await self._await_progress()
+
+    async def _change_voters(self) -> None:
+        while not self._quorum.is_as_wanted:
+            if self._quorum.is_changing or self._quorum.begin_change():
+                await self._write(self._quorum.record())
+                await self.replicated()
+                self._quorum.end_change()
+                await self._write(self._quorum.record())
+                self._progress.set()
+            else:
+                await self._await_progress()
 
     async def _rewrite_mirrors(self) -> None:
         for mirror, news in itertools.cycle(self._mirrors.items()):
@@ -412,7 +449,7 @@ class MirroredTerm:
             mirror.restart(None)
             news.set()
 
-    def _is_replicated(self, revision: int) -> bool:
+    def _is_witnessed(self, revision: int) -> bool:
         return any(each.revision >= max(revision, self._first_proven) for each in self._witnesses.counting)
 
     async def _mirrored(self) -> None:
@@ -420,7 +457,7 @@ class MirroredTerm:
 
         def lagging() -> list[Mirror]:
             behind = [mirror for mirror in self._mirrors if mirror.revision < revision and mirror.in_reach]
-            return [] if self._is_replicated(revision) else behind
+            return [] if self._is_witnessed(revision) else behind
 
         try:
             async with asyncio.timeout(self._wait_s):
