@@ -28,6 +28,17 @@ the stores open their files as `unix-excl`, which needs only a lock.
 
 ## A full node
 
-With 20 ranks a proxy held 185 descriptors at its peak. For each rank it has two output pipes, a second reading end of each to ask whether a writer is left, a listener for raw calls, a buffer, and during a cut a socket.
-192 ranks therefore still do not start under a hard limit of 1,024. The failure now names `ulimit -n` and the remedy, but comes only after three tries.
-The second reading ends could go, if the owner of the pipes answered that question. They also keep a writer from getting `SIGPIPE` once the proxy has closed its own end, so that change needs tests of its own.
+A proxy held 7 descriptors for each rank at a cut, and 9 if the rank printed: two output pipes, a second reading end of each to ask whether a writer is left, two spools,
+a listener for raw calls, a buffer, and the socket of a parked process. 192 ranks under a hard limit of 1,024 leave about 4.5.
+
+| Change | Saves, for each rank |
+|---|---|
+| The pipes' owner and the rank's watcher share one reading end (`process/read_ends.py`). Asking the owner instead would have let a writer get `SIGPIPE` once that had closed its end. | 2 |
+| Only the spools that were written last stay open, a 64th of the limit. Opening one for each write would flush it each time on NFS. | Up to 2 |
+| A start opens the standard files of 32 ranks at a time, and a restore those of 16, just when it hands them over. Before, both held all at once. | 3, at those times |
+| A cut takes only as many buffers as descriptors are spare. The other processes are read while they are parked, as when memory is short. | Up to 1 |
+
+With real processes, 192 ranks then peaked at 945, with buffers for 136 of them. They are also saved and restored under that limit while each prints to both streams.
+One file in memory for several ranks' buffers would have kept the short pause for all, but writes to one such file take turns. It was not tried.
+
+Not covered: ranks that each run under a wrapper, which need a socket for each process, and `srun --input=all`, which needs two more for each rank. Both fail by the limit's name.

@@ -9,7 +9,8 @@ from tests.simulation.breach import Breach
 from tests.simulation.replicas import ControlStore
 from tests.simulation.voters import Trial
 from tests.support.scene import Scene
-from towline.coordinator.control.quorum import AgentVoter, Name, Quorum, choose_voters
+from towline.coordinator.control.lineage import Lineage
+from towline.coordinator.control.quorum import QUORUM_KEY, AgentVoter, Name, Quorum, choose_voters
 from towline.protocol import api
 from towline.protocol.base import Refusal
 from towline.protocol.deployment import AgentConfig, SiteConfig, StoreConfig
@@ -95,6 +96,40 @@ def test_the_seeds_notice_a_broken_rule(rule):
     with mock.patch.object(*BROKEN[rule]()), pytest.raises(Breach, match="was proven without"):
         for seed in range(200):
             Trial(seed).run()
+
+
+def test_while_the_list_changes_both_lists_must_have_a_commit_and_no_start_does_without_a_witness():
+    stores = [Name("store", "b", place) for place in range(2)]
+    old, new = Name("agent", "b", 0), Name("agent", "b", 1)
+    voters = {name: mock.Mock(revision=5, vouches=True) for name in [*stores, old, new]}
+    quorum = Quorum(None, [old, *stores], voters.get)
+    assert not quorum.vouches and quorum.begin_change()
+    quorum.end_change()
+    quorum = Quorum(quorum.record()[QUORUM_KEY], [new, *stores], voters.get)
+    assert quorum.vouches and quorum.begin_change()
+    quorum = Quorum(quorum.record()[QUORUM_KEY], [old, *stores], voters.get)  # the edit is undone
+    assert not quorum.vouches
+    voters[stores[0]].revision = 7
+    for ahead, behind in [(old, new), (new, old)]:
+        voters[ahead].revision, voters[behind].revision = 7, 5
+        assert quorum.has(5) and not quorum.has(6)
+
+
+@pytest.mark.parametrize(
+    ("held", "vouches"),
+    [
+        (AgentMark(term=4, proven=(4, 50)), True),
+        (AgentMark(term=4, proven=(4, 51)), False),
+        (AgentMark(term=5, proven=(4, 50)), False),
+        (AgentMark(term=4), False),
+    ],
+)
+async def test_an_agent_vouches_only_with_an_older_mark_and_an_unproven_term_gives_it_only_its_number(held, vouches):
+    channel = mock.Mock(call=mock.AsyncMock(return_value=held))
+    agent = AgentVoter(None, None, 5, Lineage(4, 50, (4, 50)))
+    await agent._bring_up(channel)
+    assert agent.vouches == vouches
+    assert [call.args[0].mark for call in channel.call.call_args_list] == [AgentMark(), AgentMark(term=5)]
 
 
 @pytest.mark.parametrize(

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import os
 import secrets
 import shutil
@@ -31,6 +32,10 @@ def build(source, directory, *flags):
     compiler = "gfortran" if source.endswith(".f90") else "cc"
     subprocess.run([compiler, "-O1", "-pthread", "-o", target, PROGRAMS / source, *flags, "-lm"], check=True)
     return target
+
+
+def already_open(stdio):
+    return {rank: functools.partial(contextlib.nullcontext, each) for rank, each in stdio.items()}
 
 
 @dataclass
@@ -149,7 +154,7 @@ class Job:
         await self._new_node(checkpoint.files)
         self.printed = dict(checkpoint.printed)
         with self._stdio(ranks or checkpoint.printed) as stdio:
-            await self.processes.load([checkpoint.manifest], stdio)
+            await self.processes.load([checkpoint.manifest], already_open(stdio))
         if release:
             self.processes.release()
 

@@ -217,7 +217,9 @@ class Trial:
             return
         if kernel.chance(0.7):
             earlier = self._disk.earlier
-            self._disk.number, self._disk.records = self._draw.choice(earlier[-self._draw.choice([1, 5, 15, 40, 10**6]) :])
+            self._disk.number, self._disk.records = self._draw.choice(
+                earlier[-self._draw.choice([1, 5, 15, 40, 10**6]) :]
+            )
             if kernel.chance(0.05):
                 self._disk.number, self._disk.records = 0, {}
             self._stores[0].spoil(may_be_older=True)

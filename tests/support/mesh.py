@@ -182,7 +182,10 @@ class Mesh:
             with contextlib.ExitStack() as stack:
                 stdio = {rank: self._stdio(stack, rank) for rank in node.ranks}
                 if self.saved:
-                    await rank_processes.load(self.saved[1], stdio)
+                    await rank_processes.load(
+                        self.saved[1],
+                        {rank: lambda each=each: contextlib.nullcontext(each) for rank, each in stdio.items()},
+                    )
                 for rank in node.ranks if not self.saved else ():
                     setups = [rank_processes.rank_setup(rank), fabric.rank_setup(rank)]
                     env = build_environment(self.spec, work, None, setups, os.environ)

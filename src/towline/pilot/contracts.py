@@ -15,6 +15,7 @@ The final output is a cut with no ranks left, of the files alone.
 """
 
 from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
+from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
@@ -159,6 +160,9 @@ class Stdio:
     stderr: int
 
 
+OpenStdio = Callable[[], AbstractContextManager[Stdio]]  # called once, and left as soon as the process has its own
+
+
 class Ranks(Protocol):
     """This node's ranks and all that they start. They die with the proxy, and get none of its signals."""
 
@@ -175,7 +179,9 @@ class Ranks(Protocol):
     async def saved_ranks(self, saved: Sequence[Digest]) -> Collection[int]:
         """Those that have an image, on any node. Every node of a restored incarnation calls it, before any `spawn`."""
 
-    async def load(self, saved: Sequence[Digest], stdio: Mapping[int, Stdio], bind: Callable[[int, int], None]) -> None:
+    async def load(
+        self, saved: Sequence[Digest], stdio: Mapping[int, OpenStdio], bind: Callable[[int, int], None]
+    ) -> None:
         """Rebuilds this node's ranks, parked until `release`. One that had exited reads as exited again.
 
         `bind` gets each rank and its process before that has any memory, so that the memory lies near its cores.

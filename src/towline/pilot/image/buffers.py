@@ -10,10 +10,11 @@ import ctypes
 import functools
 import mmap
 import os
+import resource
 import weakref
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from concurrent.futures import Executor
-from typing import NamedTuple
+from typing import ClassVar, NamedTuple
 
 from towline.host.clock import now_s
 from towline.host.descriptors import memfd_create
@@ -31,6 +32,7 @@ _LEFT_FREE_SHARE, _LEAST_FREE_SHARE = 0.5, 0.45
 _POOL_NEEDS_SPARE_BYTES = 1 << 30
 _NEGLIGIBLE_BYTES = _ALLOCATION_BYTES = 16 << 20
 _HUGE_PAGE_BYTES = 2 << 20
+_RESERVED_DESCRIPTORS = 96  # for what the proxy opens while it stores a cut
 _MAP_FIXED, _MADV_COLLAPSE = 0x10, 25
 
 
@@ -85,10 +87,13 @@ class Room(NamedTuple):
 
 
 class Buffers:
-    """The buffers that no cut is using, by pid."""
+    """The buffers that no cut is using, by pid. `unparked` counts the ranks that will need a socket to park."""
 
-    def __init__(self, threads: Executor) -> None:
-        self._threads = threads
+    _of_this_proxy: ClassVar[weakref.WeakSet["Buffers"]] = weakref.WeakSet()
+
+    def __init__(self, threads: Executor, unparked: Callable[[], int]) -> None:
+        self._threads, self._unparked = threads, unparked
+        self._of_this_proxy.add(self)
         self._kept: dict[int, Buffer] = {}
         self._ranks_bytes = 0
         self._watching = asyncio.create_task(self._watch_memory())
@@ -104,16 +109,23 @@ class Buffers:
 
     def take(self, sizes: Mapping[int, int]) -> dict[int, Room]:
         """As much as the node can spare. All wait for the slowest, so each gets the same share of what it lacks."""
-        buffers = {pid: self._kept.pop(pid) if pid in self._kept else Buffer() for pid in sizes}
+        buffers = {pid: self._kept.pop(pid) for pid in sizes if pid in self._kept}
         self._drop()
+        if without := sorted(sizes.keys() - buffers.keys(), key=sizes.__getitem__, reverse=True):
+            buffers |= {pid: Buffer() for pid in without[: self._spare_descriptors()]}
         self._ranks_bytes = sum(sizes.values())
         lacking = {pid: max(0, sizes[pid] - buffer.used_bytes) for pid, buffer in buffers.items()}
         short_share = 0.0
         # `_watch_memory` looks after kept buffers, so the pause is spared the look unless they must grow.
         if more_bytes := sum(lacking.values()):
             short_share = min(max(1 - (spare_bytes() - _LEFT_FREE_SHARE * self._ranks_bytes) / more_bytes, 0), 1)
-        fitting = {pid: int(sizes[pid] - short_share * lacking[pid]) // PAGE_BYTES * PAGE_BYTES for pid in sizes}
+        fitting = {pid: int(sizes[pid] - short_share * lacking[pid]) // PAGE_BYTES * PAGE_BYTES for pid in buffers}
         return {pid: Room(buffers[pid], size_bytes) for pid, size_bytes in fitting.items() if size_bytes}
+
+    def _spare_descriptors(self) -> int:
+        """A process that gets no buffer for want of one is read while it is parked, as when memory is short."""
+        needed = len(os.listdir("/proc/self/fd")) + sum(each._unparked() for each in self._of_this_proxy)
+        return max(0, resource.getrlimit(resource.RLIMIT_NOFILE)[0] - needed - _RESERVED_DESCRIPTORS)
 
     def keep(self, rooms: Mapping[int, Room]) -> None:
         self._kept.update((pid, room.buffer) for pid, room in rooms.items())
@@ -135,5 +147,6 @@ class Buffers:
     def close(self) -> None:
         if not self._watching.cancelling():  # the threads are gone by a second call
             self._watching.cancel()
+            self._of_this_proxy.discard(self)
             self._drop()
             self._threads.submit(pool.release_idle)

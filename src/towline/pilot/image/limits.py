@@ -56,7 +56,7 @@ def naming_the_limit(error: BaseException) -> str:
         return str(error) or repr(error)
     most = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
     return (
-        f"the node's `ulimit -n` of {most} is too low, since Towline needs about 7 open files for each rank, and one"
+        f"the node's `ulimit -n` of {most} is too low, since Towline needs 4 open files for each rank, and one"
         " for each further process. Raise the hard limit, or lower `slots_per_node`"
     )
 

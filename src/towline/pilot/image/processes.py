@@ -17,7 +17,7 @@ from pathlib import Path
 from typing import TypeVar, TypeVarTuple
 
 from towline.host.tasks import together
-from towline.pilot.contracts import CannotCut, Frozen, NodeContext, RankSetup, Stdio
+from towline.pilot.contracts import CannotCut, Frozen, NodeContext, OpenStdio, RankSetup, Stdio
 from towline.pilot.fabric.other_mpis import NEEDED_VARIABLES
 from towline.pilot.image import baseline, clocks, limits, pages
 from towline.pilot.image.address_space import MappedFiles
@@ -60,6 +60,7 @@ from towline.pilot.process import layout, owner, procfs
 from towline.pilot.process.node_objects import NodeObjects
 from towline.pilot.process.pid_shares import blocks_of
 from towline.pilot.process.pids import PidTable, generations_of, rank_of, share_restored_ids
+from towline.pilot.process.read_ends import ReadEnd, read_end_of
 from towline.pilot.software import JobSoftware
 from towline.pilot.software.bundles import read_settings
 from towline.protocol.base import Digest
@@ -111,6 +112,10 @@ def _fds(stdio: Stdio) -> list[int]:
 
 def _identities(stdio: Stdio) -> list[Identity]:
     return [identity(os.fstat(fd)) for fd in _fds(stdio)]
+
+
+def _read_ends(stdio: Stdio) -> set[ReadEnd]:
+    return {read_end_of(fd) for fd in _fds(stdio)[1:] if stat.S_ISFIFO(os.fstat(fd).st_mode)}
 
 
 def _work_ticks(top: int) -> int:
@@ -189,7 +194,7 @@ class Processes:
         self._parked = Parked()
         self._frozen: FrozenImages | None = None
         self._release_when_read = self._are_dead = self._is_loading = False
-        self._buffers = Buffers(self._threads)
+        self._buffers = Buffers(self._threads, lambda: 0 if self._parked.remotes else len(self._ranks))
 
     async def _run(self, function: Callable[[*_Arguments], _Result], *arguments: *_Arguments) -> _Result:
         return await asyncio.get_running_loop().run_in_executor(self._threads, function, *arguments)
@@ -233,7 +238,7 @@ class Processes:
             self._patience.step_started()
         elif not is_spawned(rank):
             self._patience.program_started()
-        self._adopt(rank, _Rank(pid, ending, _identities(stdio), flags, pids), stdio)
+        self._adopt(rank, _Rank(pid, ending, _identities(stdio), flags, pids), _read_ends(stdio))
 
     def _new_pid_table(self) -> PidTable:
         return self._ids.new_table(self._saved, self._rank_parent.pid)
@@ -249,7 +254,7 @@ class Processes:
     async def load(
         self,
         saved: Sequence[Digest],
-        stdio: Mapping[int, Stdio],
+        stdio: Mapping[int, OpenStdio],
         bind: Callable[[int, int], None] = lambda rank, pid: None,
     ) -> None:
         limits.check_node_allows(self._settings.soft_limits if self._settings else {})
@@ -280,22 +285,33 @@ class Processes:
 
         async def load_rank(rank: int, image: RankImage) -> None:
             ended: asyncio.Future[int] = asyncio.get_running_loop().create_future()
-            entry = _Rank(0, ended, _identities(stdio[rank]), image.cpu_flags, self._new_pid_table())
+            entry, read_ends = _Rank(0, ended, [], image.cpu_flags, self._new_pid_table()), set[ReadEnd]()
+
+            @contextlib.contextmanager
+            def lend_stdio() -> Iterator[list[int]]:
+                with stdio[rank]() as opened:
+                    entry.stdio = _identities(opened)
+                    read_ends.update(_read_ends(opened))
+                    yield _fds(opened)
+
             if image.processes:
                 entry.ids = image.owner or entry.ids
                 owner.publish(self._context.run_dir, rank, entry.ids)
-                restored = await restoration.restore(rank, image, _fds(stdio[rank]))
+                restored = await restoration.restore(rank, image, lend_stdio)
                 entry.pid, entry.ending, entry.pids, entry.time = restored
+            else:
+                with stdio[rank]() as opened:  # so that their owner sees them end
+                    entry.stdio = _identities(opened)
             if image.exit_status is not None:
                 ended.set_result(image.exit_status)
                 entry.pid, entry.ending = 0, ended  # only its orphans were restored
             if (step := self._step_of(rank)) and step.is_serial and image.exit_status is None:
                 self._patience.step_started()
-            self._adopt(rank, entry, stdio[rank] if image.processes else None)
+            self._adopt(rank, entry, read_ends)
 
         self._is_loading = True
         try:
-            await restoration.begin({rank: _fds(each) for rank, each in stdio.items()})
+            await restoration.begin()
             await together(load_rank(rank, image) for rank, image in images.items())
             self._names.check_names_are_free()
             for members in self._whole_cells():
@@ -317,16 +333,13 @@ class Processes:
         cells = {members[0]: members for members in map(self._context.cells.members, self._ranks) if members[1:]}
         return [[rank for rank in members if rank in self._ranks] for members in cells.values()]
 
-    def _adopt(self, rank: int, entry: _Rank, stdio: Stdio | None) -> None:
-        """Without `stdio`, it has no processes."""
+    def _adopt(self, rank: int, entry: _Rank, read_ends: set[ReadEnd]) -> None:
         self._ranks[rank] = entry
         is_awaited = not (step := self._step_of(rank)) or step.background != "killed"
         entry.leftovers = Leftovers(is_awaited, is_awaited and waits_for_all(self._context.launch.spec))
         entry.filters = Filters(
             lambda: self.leftovers([rank]), lambda: self.can_run, linger_s(self._context.launch.spec)
         )
-        pipes = [fd for fd in (_fds(stdio)[1:] if stdio else ()) if stat.S_ISFIFO(os.fstat(fd).st_mode)]
-        read_ends = [os.open(f"/proc/self/fd/{fd}", os.O_RDONLY | os.O_NONBLOCK) for fd in pipes]
         entry.finishing = asyncio.create_task(self._finish(rank, entry.ending, read_ends))
 
     def _leaves_helpers(self, rank: int) -> bool:
@@ -346,10 +359,10 @@ class Processes:
             entry.leftovers.waits_for_others = False
             entry.leftovers.waits_for_output &= not for_output_too
 
-    async def _finish(self, rank: int, ending: asyncio.Future[int], read_ends: Sequence[int]) -> int:
+    async def _finish(self, rank: int, ending: asyncio.Future[int], read_ends: set[ReadEnd]) -> int:
         """A rank that succeeds has ended only once the wait for what it left in the background is over.
 
-        `read_ends` are of its output's pipes. They are never read, only asked whether any writer is left.
+        `read_ends` are of its output's pipes. Here they are never read, only asked whether any writer is left.
         """
         hang_ups = select.poll()
 
@@ -357,8 +370,8 @@ class Processes:
             return not self._are_dead and len(hang_ups.poll(0)) < len(read_ends)
 
         try:
-            for fd in read_ends:
-                hang_ups.register(fd, select.POLLHUP)
+            for end in read_ends:
+                hang_ups.register(end.fd, select.POLLHUP)
             if (step := self._step_of(rank)) and step.is_serial and step.background == "killed":
                 entry = self._ranks[rank]
                 await entry.filters.watch(ending, lambda: [*_with_offspring([entry.pid]), *self.leftovers([rank])])
@@ -373,8 +386,7 @@ class Processes:
             self._ids.check()
             return status
         finally:
-            for fd in read_ends:
-                os.close(fd)
+            read_ends.clear()
 
     async def _finish_before(self, rank: int, is_output_held: Callable[[], bool]) -> None:
         """What `before` leaves with its output redirected is a helper, which runs beside the ranks."""

@@ -5,7 +5,7 @@ import contextlib
 import fcntl
 import os
 import tempfile
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from concurrent.futures import Executor
 from dataclasses import dataclass, field
 from typing import BinaryIO, NamedTuple, TypeVar, TypeVarTuple
@@ -35,11 +35,13 @@ from towline.protocol.base import Digest
 from towline.store.api import Reader
 
 _CHUNKS_AT_ONCE, _CHUNKS_AT_ONCE_A_PROCESS = 32, 12
+_REOPENED_AT_ONCE = 16  # ranks, each of which takes several of the proxy's descriptors meanwhile
 _FILLS_A_PROCESS = 2  # one chunk is decoded while the process reads the one before
 _FILLS_A_CORE = 3
 _SEAL_WRITE, _SEAL_FUTURE_WRITE, _F_ADD_SEALS = 8, 16, 1033
 _Result = TypeVar("_Result")
 _Arguments = TypeVarTuple("_Arguments")
+_LendStdio = Callable[[], contextlib.AbstractContextManager[Sequence[int]]]
 
 
 @dataclass
@@ -142,6 +144,7 @@ class Restoration:
     _windows: Windows = field(default_factory=Windows)
     _fetching: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(_CHUNKS_AT_ONCE))
     _filling: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(_fills_at_once()))
+    _reopening: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(_REOPENED_AT_ONCE))
 
     async def _run(self, function: Callable[[*_Arguments], _Result], *arguments: *_Arguments) -> _Result:
         return await asyncio.get_running_loop().run_in_executor(self.threads, function, *arguments)
@@ -155,7 +158,7 @@ class Restoration:
                 os.close(fd)
         self._cells_stack.close()
 
-    async def begin(self, stdio: Mapping[int, Sequence[int]]) -> None:
+    async def begin(self) -> None:
         """Call it before `restore`."""
         groups: dict[int, list[int]] = {}
         for rank, image in self.images.items():
@@ -163,9 +166,7 @@ class Restoration:
                 groups.setdefault(stack_bytes_of(image), []).append(rank)
         for stack_bytes, ranks in groups.items():
             try:
-                started = await start_restorers(
-                    self.rank_parent, len(ranks), stack_bytes, stdio[ranks[0]][1:], self.threads
-                )
+                started = await start_restorers(self.rank_parent, len(ranks), stack_bytes, self.threads)
             except OSError as error:
                 raise CannotRestore(f"rank {ranks[0]} could not be rebuilt: {error}") from error
             self._restorers.update(zip(ranks, started, strict=True))
@@ -174,13 +175,13 @@ class Restoration:
         except OSError as error:
             raise CannotRestore(f"a named pipe could not be opened again: {error}") from error
 
-    async def restore(self, rank: int, image: RankImage, stdio: Sequence[int]) -> Restored:
+    async def restore(self, rank: int, image: RankImage, stdio: _LendStdio) -> Restored:
         try:
             return await self._restore(rank, image, stdio)
         except OSError as error:
             raise CannotRestore(f"rank {rank} could not be rebuilt: {error}") from error
 
-    async def _restore(self, rank: int, image: RankImage, stdio: Sequence[int]) -> Restored:
+    async def _restore(self, rank: int, image: RankImage, stdio: _LendStdio) -> Restored:
         states = {process.pid: process.state for process in image.processes if process.state}
         root, ending, vdso = self._restorers.pop(rank)
         self.trees.append(tree := Tree(image, root))
@@ -201,9 +202,10 @@ class Restoration:
             descriptors = [(remotes[known], state.descriptors) for known, state in states.items()]
             await self.roots.expect_reopening(image.files)
             host_pids, shared = {known: remote.pid for known, remote in remotes.items()}, self._shared[rank]
-            await self._run(
-                reopen_all, image, descriptors, stdio, self.roots, copies, unnamed, host_pids, self.writable, shared
-            )
+            places = self.roots, copies, unnamed, host_pids, self.writable, shared
+            async with self._reopening:
+                with stdio() as fds:
+                    await self._run(reopen_all, image, descriptors, fds, *places)
             for number, status in image.shared_memory_status.items():
                 if not _borrowed_name(image, number):
                     set_status(unnamed[number], status.mode, status.modified_ns)

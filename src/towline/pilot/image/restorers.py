@@ -5,10 +5,11 @@ That takes a few round trips for all of them, where the rank parent would start 
 
 import asyncio
 import contextlib
+import os
 import resource
 import signal
 import socket
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from concurrent.futures import Executor
 from pathlib import Path
 from typing import NamedTuple
@@ -38,14 +39,12 @@ def stack_bytes_of(image: RankImage) -> int:
     return -1 if -1 in limits else max(limits)
 
 
-async def start_restorers(
-    parent: RankParent, count: int, stack_bytes: int, outputs: Sequence[int], threads: Executor
-) -> list[Restorer]:
+async def start_restorers(parent: RankParent, count: int, stack_bytes: int, threads: Executor) -> list[Restorer]:
     """A restorer ends once its channel is closed, which a failure here leaves to the last reference."""
     ours, theirs = socket.socketpair()
-    with theirs, contextlib.ExitStack() as on_error:
+    with theirs, open(os.devnull, "wb") as nowhere, contextlib.ExitStack() as on_error:
         on_error.enter_context(ours)
-        stdio = [theirs.fileno(), *outputs]
+        stdio = [theirs.fileno(), nowhere.fileno(), nowhere.fileno()]
         pid, ending = await parent.spawn(str(layout.RESTORER), ["towline-restorer"], {}, Path("/"), stdio, stack_bytes)
         on_error.pop_all()
     first = RemoteProcess(ours, pid)

@@ -9,6 +9,7 @@ import contextlib
 import fcntl
 import os
 import random
+import resource
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
@@ -20,6 +21,7 @@ from towline.pilot.contracts import STDOUT_MODE
 from towline.pilot.node.last_lines import last_line_of, says_more
 from towline.pilot.node.success.programs import counted
 from towline.pilot.node.success.words import WordSearch
+from towline.pilot.process.read_ends import ReadEnd
 from towline.protocol.base import Digest
 from towline.protocol.gang import Printer
 from towline.protocol.progress import PrintedLine
@@ -32,6 +34,7 @@ MOST_REST_BYTES = 1024
 REPLY_BYTES = 1 << 20  # of live output, from one node in one reply
 TAIL_BYTES = 2000
 TAIL_LINES = 20
+_FILES_FOR_EACH_OPEN_SPOOL = 64  # of the proxy's limit
 
 
 class Spool:
@@ -112,9 +115,10 @@ class Spool:
         self.full_chunks = synced.chunks[len(self._restored.chunks) :][:full]
 
     def close(self) -> None:
-        if self._fd is not None:
-            os.close(self._fd)
-            self._fd = None
+        """The next `append` opens it again."""
+        fd, self._fd = self._fd, None
+        if fd is not None:
+            os.close(fd)
 
 
 class FrozenOutput:
@@ -150,7 +154,9 @@ class Output:
         self._reader = reader
         self._on_error = on_error
         self._spools: dict[int, tuple[Spool, Spool]] = {}
-        self._pipes: dict[int, Spool] = {}
+        self._pipes: dict[int, tuple[ReadEnd, Spool]] = {}
+        self._open_spools: dict[Spool, None] = {}  # the least recently written first
+        self._most_open_spools = max(2, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // _FILES_FOR_EACH_OPEN_SPOOL)
         self._grown = Wakeup()
         self._newest: Spool | None = (
             None  # the last to have got more than white space, unless `_last_line` is from that
@@ -185,8 +191,7 @@ class Output:
 
     def _open_pipe(self, spool: Spool) -> int:
         ours, theirs = os.pipe()
-        os.set_blocking(ours, False)
-        self._pipes[ours] = spool
+        self._pipes[ours] = ReadEnd(ours), spool
         asyncio.get_running_loop().add_reader(ours, self._empty_pipe, ours)
         return theirs
 
@@ -198,17 +203,26 @@ class Output:
         if not data:
             self._close_pipe(fd)
             return
+        _, spool = self._pipes[fd]
         try:
-            self._pipes[fd].append(data)
-            self._newest = self._newest if data.isspace() else self._pipes[fd]
+            self._make_room_for(spool)
+            spool.append(data)
+            self._newest = self._newest if data.isspace() else spool
         except OSError as error:
             self._on_error(f"output could not be kept in {self._directory}: {error.strerror}")
         self._grown.notify()
 
+    def _make_room_for(self, spool: Spool) -> None:
+        self._open_spools[spool] = self._open_spools.pop(spool, None)
+        if len(self._open_spools) > self._most_open_spools:
+            del self._open_spools[oldest := next(iter(self._open_spools))]
+            oldest.close()
+
     def _close_pipe(self, fd: int) -> None:
         asyncio.get_running_loop().remove_reader(fd)
-        os.close(fd)
-        self._pipes.pop(fd).close()
+        _, spool = self._pipes.pop(fd)
+        self._open_spools.pop(spool, None)
+        spool.close()
 
     def _drain(self) -> None:
         for fd in list(self._pipes):

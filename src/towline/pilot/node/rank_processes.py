@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import errno
+import functools
 import itertools
 import logging
 import os
@@ -14,7 +15,7 @@ from pathlib import Path
 from towline.batch.variables import known_id
 from towline.host.clock import now_s
 from towline.host.native import NATIVE_DIR
-from towline.host.tasks import Tasks, Wakeup, together
+from towline.host.tasks import Tasks, Wakeup, for_each, together
 from towline.pilot import memory
 from towline.pilot.contracts import CannotCut, NodeContext, Ranks, RankSetup, Stdio
 from towline.pilot.fabric import spawn_server
@@ -65,6 +66,7 @@ log = logging.getLogger(__name__)
 SHELL = Path("/bin/sh")
 MEMORY_CHECK_S = 0.5
 MAX_RUNNING_SPAWNED = 256  # of one rank
+_STARTS_AT_ONCE = 32  # each holds three descriptors while it waits for the rank parent
 _FORGET_POLL_S, _BACKGROUND_POLL_S = 0.05, 0.25
 _REST_LIMIT_S, _COPY_LIMIT_S = 2.0, 10.0
 _PROGRAM_ERRORS = (errno.ENOENT, errno.EACCES, errno.ENOEXEC, errno.ENOTDIR, errno.EISDIR, errno.E2BIG, errno.ELOOP)
@@ -138,7 +140,8 @@ class RankProcesses:
         )
         for executable in {program.executable for program in programs if program.source == "input"}:
             await self._fetch(executable)
-        await together((self._launch if step.request else self._spawn)(each, process) for process in each.processes)
+        start = functools.partial(self._launch if step.request else self._spawn, each)
+        await for_each(each.processes, start, _STARTS_AT_ONCE)
         self._adopt(each.processes)
 
     async def load(self, running: Sequence[NodeStep], saved: Sequence[Digest]) -> None:
@@ -149,9 +152,7 @@ class RankProcesses:
         if ranks := list(dict.fromkeys([*ranks, *earlier])):
             if any(map(self._gets_stdin, ranks)) and self._spec.stdin and self._stdin.exists():
                 await self._files.materialize(self._stdin)
-            with contextlib.ExitStack() as stack:
-                stdio = {rank: stack.enter_context(self._stdio(rank)) for rank in ranks}
-                await self.processes.load(saved, stdio, self._bind)
+            await self.processes.load(saved, {rank: functools.partial(self._stdio, rank) for rank in ranks}, self._bind)
             self._parked = True
             self._adopt(ranks)
 

@@ -14,6 +14,7 @@ from dataclasses import dataclass
 
 from towline.host.tasks import Wakeup
 from towline.pilot.contracts import STDOUT_MODE, Stdio
+from towline.pilot.process.read_ends import ReadEnd
 from towline.protocol import gang
 
 MODEL_MARK = -1  # in place of a descriptor: the piece is not empty where the model begins, and empty where it has ended
@@ -39,6 +40,7 @@ class StepPipes:
         self._loop, self._changes = asyncio.get_running_loop(), Wakeup()
         self._joins_outputs = joins_outputs
         self._outputs: dict[int, tuple[int, int]] = {}  # by our end: the process, and its descriptor
+        self._read_ends: dict[int, ReadEnd] = {}
         self._pieces: list[gang.Piece] = []
         self._first_piece = self._held_bytes = 0
         self._is_reading, self._is_closed = True, False
@@ -57,8 +59,7 @@ class StepPipes:
 
     def _open_output(self, process: int, number: int) -> int:
         ours, theirs = os.pipe()
-        os.set_blocking(ours, False)
-        self._outputs[ours] = process, number
+        self._outputs[ours], self._read_ends[ours] = (process, number), ReadEnd(ours)
         if self._is_reading:
             self._loop.add_reader(ours, self._read, ours)
         return theirs
@@ -96,8 +97,7 @@ class StepPipes:
 
     def _close_output(self, fd: int) -> None:
         self._loop.remove_reader(fd)
-        os.close(fd)
-        del self._outputs[fd]
+        del self._outputs[fd], self._read_ends[fd]
 
     async def collect(self, request: gang.Collect) -> gang.Collected:
         if (taken := request.since - self._first_piece) > 0:
