@@ -21,9 +21,14 @@ From the sources of Cylc 8.5.4, Snakemake 9.27.2 and its Slurm executor 2.8.0.
 
 ## Decisions
 
-**Who brings the files back.** The poll does, under a lock for each job, and a second poll reads `COMPLETING`. A daemon for each user would also serve
-tools that only watch files, but login nodes end daemons, so polls would still have to do the work. It was not built. Following checkpoints, as `run` does, was
+**Who brings the files back.** The poll does, under a lock for each job, and a second poll reads `COMPLETING`. Login nodes end daemons, so
+polls have to do the work in any case. Following checkpoints, as `run` does, was
 rejected: a status file in a checkpoint would get out before the output counts.
+
+**Drivers that only watch files** waited for ever, so the stand-ins now also leave one background process that polls. Left to race with them, it would have
+made `sacct` read `COMPLETING` after `towline wait`, and let `sbatch` copy half of a job's files. So it polls only while no stand-in submits or polls, and those wait for a poll that it has begun.
+It asks every 2 s rather than waiting on the coordinator, since a driver that does poll should get there first. After a minute without an answer it
+executes itself again, or it would sit out an upgrade with old code while its lock kept a new one from starting.
 
 **What is remembered.** A file for each job, in the deployment's directory. The coordinator cannot know whether the files are back, and cannot be asked
 while it is down. `~/.local/state` was the other candidate, but a submission and a poll may have different variables, and would then disagree. For the

@@ -10,6 +10,7 @@ from tests.support.command import shared_home  # noqa: F401
 from tests.support.lab import wait_until
 from tests.support.slurm import slurm_clusters
 from tests.support.slurm_answers import answer_of_slurm
+from towline.client.workflows.watcher import POLLS_ONLY_VARIABLE
 from towline.site.providers import shell
 
 
@@ -18,7 +19,7 @@ def sh(me, tmp_path):  # noqa: F811
     me("stand-ins", folder := tmp_path / "stand ins", "--env", "TIDE=high water")
 
     def run(code, status=0):
-        env = {**me.env, "PATH": f"{folder}:/usr/bin:/bin"}
+        env = {**me.env, "PATH": f"{folder}:/usr/bin:/bin", POLLS_ONLY_VARIABLE: "1"}  # each test chooses when to poll
         done = subprocess.run(["bash", "-ec", code], cwd=me.cwd, env=env, capture_output=True, text=True, input="")
         assert done.returncode == status and "Traceback" not in done.stderr, done.stderr
         return (done.stderr if status == 1 else done.stdout).strip()

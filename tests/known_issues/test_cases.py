@@ -27,6 +27,7 @@ def run_case(name, log):
         env = {name: value for name, value in os.environ.items() if not name.startswith(("TOWLINE_HOME", "XDG_"))}
         env |= {"HOME": home, "PYTHONPATH": str(CASES / "_lib"), "PYTHONDONTWRITEBYTECODE": "1"}
         env |= {"PATH": f"{Path(sys.executable).parent}:{env['PATH']}", "SLURM_CONF": os.devnull}
+        env["TOWLINE_POLLS_ONLY"] = "1"  # a case chooses when its jobs' files come back
         command = ["timeout", "-k", "30", str(LIMIT_S), *command]
         return subprocess.run(command, stdin=subprocess.DEVNULL, stdout=file, stderr=file, env=env).returncode
 

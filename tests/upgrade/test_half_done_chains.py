@@ -22,7 +22,7 @@ LOOK = "echo col[d] restart.*; cut -d ' ' -f 1 table"
 @pytest.mark.parametrize("commit", ["1d6c495b", "deaa6be6"])
 def test_the_rest_of_the_chain_and_its_followers_get_each_change_once(old, new, hurry, tmp_path):
     def sh(code):
-        env = {**new.env, "PATH": f"{tmp_path}/stand-ins:/usr/bin:/bin"}
+        env = {**new.env, "PATH": f"{tmp_path}/stand-ins:/usr/bin:/bin", "TOWLINE_POLLS_ONLY": "1"}
         return subprocess.check_output(["sh", "-ec", code], cwd=new.cwd, env=env, text=True, input="").strip()
 
     (new.cwd / "leg").write_text(LEG.format(hurry=hurry))

@@ -2,6 +2,7 @@
 
 import shlex
 import sys
+from collections.abc import Callable
 from pathlib import Path
 
 import click
@@ -13,6 +14,7 @@ from towline.client.session import default_home
 from towline.client.workflows.commands import COMMANDS
 from towline.client.workflows.installing import CYLC_RUNNER, write_stand_ins
 from towline.client.workflows.queue import Queue
+from towline.client.workflows.watcher import start_watcher
 from towline.embedded import wake_embedded
 from towline.host.heap import fit_address_space_limit
 from towline.host.home import Home
@@ -43,6 +45,14 @@ def stand_ins(directory: Path, options: tuple[str, ...]) -> None:
     )
 
 
+def _start_watcher(client: Client, queue: Queue, tell: Callable[[str], None]) -> None:
+    """A failure here must not pass for that of a submission which has been made."""
+    try:
+        start_watcher(client, queue.ledger)
+    except (OSError, Refusal) as error:
+        tell(f"jobs' files will come back only when you ask about them, since nothing can watch for them: {error}")
+
+
 def main(own_options: str, name: str, *words: str) -> int:
     def tell(text: str) -> None:
         click.echo(f"{name}: {harmless(text)}", err=True)
@@ -61,7 +71,11 @@ def main(own_options: str, name: str, *words: str) -> int:
         except Refusal as refusal:  # a poll still has to list the jobs
             tell(str(refusal))
         with Client(patience_s=_PATIENCE_S.get(name, _POLLS_PATIENCE_S)) as client:
-            text, status = COMMANDS[name](Queue(client, shlex.split(own_options), tell), words)
+            queue = Queue(client, shlex.split(own_options), tell)
+            try:
+                text, status = COMMANDS[name](queue, words)
+            finally:
+                _start_watcher(client, queue, tell)
     except (Refusal, OSError, ValueError) as error:
         tell(f"error: {error}")
         return 1

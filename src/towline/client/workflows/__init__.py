@@ -5,6 +5,7 @@
     submitting   turns a call of `sbatch` into a job
     tools        what differs for a job of Cylc's or Snakemake's
     queue        asks for the jobs' states, and brings their files back
+    watcher      asks in the background, for a driver that only watches files
     ledger       which jobs were submitted in this way, and what the tools have been told of each
 
 Rules:

@@ -111,6 +111,18 @@ class Ledger:
     def moving_cursor(self) -> contextlib.AbstractContextManager[bool]:
         return self._locked(fcntl.F_OFD_SETLKW, fcntl.F_WRLCK, [0], 1, "cursor-lock")
 
+    def watching(self) -> contextlib.AbstractContextManager[bool]:
+        """Yields False if a watcher runs."""
+        return self._locked(fcntl.F_OFD_SETLK, fcntl.F_WRLCK, [0], 1, "watcher-lock")
+
+    def watchers_turn(self) -> contextlib.AbstractContextManager[bool]:
+        """Yields False if anybody is `without_watcher`."""
+        return self._locked(fcntl.F_OFD_SETLK, fcntl.F_WRLCK, [1], 1, "watcher-lock")
+
+    def without_watcher(self) -> contextlib.AbstractContextManager[bool]:
+        """Waits until the watcher's poll is over, and keeps it from the next."""
+        return self._locked(fcntl.F_OFD_SETLKW, fcntl.F_RDLCK, [1], 1, "watcher-lock")
+
     def forget_old_jobs(self) -> None:
         for name, at in self._end_times():
             for folder in (self._open, self._ended) if at < time.time() - KEPT_S else ():

@@ -49,6 +49,10 @@ class Queue:
 
     def submit(self, words: Sequence[str]) -> list[Entry]:
         """`words` are the arguments of `sbatch`."""
+        with self.ledger.without_watcher():
+            return self._submit(words)
+
+    def _submit(self, words: Sequence[str]) -> list[Entry]:
         self.ledger.forget_old_jobs()
         is_settled, copied_at = functools.cache(self._is_settled), time.time()
         with read_call(words, self._own_options, self._client.home.deployment) as call:
@@ -129,6 +133,15 @@ class Queue:
 
     def poll(self, is_wanted: Callable[[Entry], bool], ended_since_at: float | None = None) -> list[Entry]:
         """The wanted jobs as they are now, with those that had ended since that time. This brings files back."""
+        with self.ledger.without_watcher():
+            return self._poll(is_wanted, ended_since_at)
+
+    def poll_unasked(self) -> bool:
+        """For the watcher, which gives way to anybody else. Returns whether a job's files have come back."""
+        with self.ledger.watchers_turn() as has_turn:
+            return has_turn and any(each.has_ended for each in self._poll(lambda entry: not entry.is_of_tool, None))
+
+    def _poll(self, is_wanted: Callable[[Entry], bool], ended_since_at: float | None) -> list[Entry]:
         entries = {entry.id: entry for entry in self.ledger.entries(ended_since_at)}
         with self._noting_trouble():
             entries |= {entry.id: entry for entry in self._catch_up()}
