@@ -179,6 +179,7 @@ Each file records one decision: the problem, the options that were tried with th
 - [A fetch merges rows on proof, and otherwise asks](fetching-rows.md)
 - [Following checkpoints, and `--writes`](following-checkpoints.md)
 - [What an id means, and how a chain ends](ids-and-ends-of-chains.md)
+- [A script in a centre's usual layout](usual-layout.md)
 - [The launchers' flags](launcher-flags.md)
 - [Merging the changes of followed jobs](merging-followed-jobs.md)
 - [One job's outputs as another's inputs](outputs-as-inputs.md)

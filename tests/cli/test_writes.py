@@ -99,3 +99,50 @@ def test_one_fetch_of_a_chain_leaves_the_last_legs_file_though_the_first_is_slow
     with Client(towline.home) as client:
         client.fetch_all({job: tmp_path / "results" / job for job in (last, first)})
     assert files_in(tmp_path / "project")["kept"] == "leg 2"
+
+
+LEG = """#!/bin/sh
+#SBATCH -n 1
+PROJECT=$(dirname $SLURM_SUBMIT_DIR)/project
+[ -d $PROJECT/run ] || echo cold
+mkdir -p $PROJECT/run
+cat $PROJECT/1/o* >>$PROJECT/run/sums
+echo leg $1 >>$PROJECT/table
+[ $1 = 2 ] || sbatch $0 2
+"""
+
+
+@pytest.mark.parametrize("how", ["run", "fetch"])
+def test_the_advice_of_one_refusal_gets_a_chain_through_and_sends_no_old_output(towline, tmp_path, how):
+    project = tmp_path / "project"
+    (towline.cwd / "leg").write_text(LEG)
+    shell(project, "mkfifo 2/unsendable; truncate -s 1G 2/large")
+    options = towline("submit", "--dry-run", "leg", 1, status=1).stderr.partition("#TOWLINE:")[2].split()
+    assert options == ["--writes", f"{project}/run", "--writes", f"{project}/table", "--bring", f"{project}/1"]
+    if how == "run":
+        towline("run", *options, "leg", 1)
+    else:
+        towline("wait", job := towline("submit", *options, "leg", 1).stdout.strip())
+        assert not (project / "run").exists()
+        towline("fetch", job, ".")
+    shell(project, "rm -r 2")
+    assert files_in(project) == {"1/old": "head", "kept": "head", "run/sums": "head head", "table": "head leg 1 leg 2"}
+    assert " ".join(files_in(towline.cwd)[name] for name in files_in(towline.cwd) if "slurm" in name).count("cold") == 1
+    assert not (towline.cwd / "outside").exists()
+
+
+def test_members_share_a_new_folder_and_a_follower_gets_its_files_once(towline, tmp_path):
+    new, head = tmp_path / "project/new", "#!/bin/sh\n#SBATCH -n 1\n"
+    (towline.cwd / "member").write_text(f"{head}mkdir -p {new}; echo row >>{new}/$SLURM_ARRAY_TASK_ID")
+    (towline.cwd / "gather").write_text(f"{head}#SBATCH -d afterok:$MEMBERS\ncat {new}/[12] >>{new}/all")
+    members = towline("submit", "--writes", new, "--array", "1-2", "member").stdout.split()
+    gather = (towline.cwd / "gather").read_text().replace("$MEMBERS", ":".join(members))
+    (towline.cwd / "gather").write_text(gather)
+    early = towline("submit", "--writes", new, "gather").stdout.strip()
+    towline("wait", early)
+    towline("fetch", *members, tmp_path / "out")
+    assert files_in(new) == {"1": "row", "2": "row"}
+    towline("wait", late := towline("submit", "--writes", new, "gather").stdout.strip())
+    towline("fetch", late, tmp_path / "last")
+    assert files_in(new) == {"1": "row", "2": "row", "all": "row row"}
+    assert not list(tmp_path.glob("[ol]*/**/outside"))

@@ -38,7 +38,7 @@ _OPTIONS = [
     click.option("--needs", metavar="IDS", multiple=True, help="Wait until these jobs have completed. Repeatable."),
     click.option("--needs-at-least", type=int, metavar="N", help="Run once all have ended, if N of them completed."),
     click.option("--input-from", metavar="IDS:GLOB[:DIR]", multiple=True, help="Wait, and take their files as inputs."),
-    click.option("--writes", metavar="DIR", multiple=True, help="A directory outside that the job may change."),
+    click.option("--writes", metavar="PATH", multiple=True, help="A folder or file outside that the job may change."),
     click.option("--deliver", metavar="GLOB:SITE:DIR", multiple=True, help="Write these files there as the job runs."),
     click.option("--dataset", "datasets", metavar="NAME", multiple=True, help="Data that sites hold. Repeatable."),
     click.option("--project", metavar="NAME", help="What `towline usage` counts it under."),

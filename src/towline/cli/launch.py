@@ -123,7 +123,7 @@ def submit(dry_run: bool, as_json: bool, **options: Any) -> None:
         note(f"there was no deployment, so one now runs on this machine, in {default_home()}. `towline down` stops it")
     with connect() as client:
         if dry_run:
-            return _show_plan(job, client.check(job), as_json)
+            return _show_plan(job, client.check(job, note), as_json)
         with progress_bar("Sending") as progress:
             ids = client.submit_members(members, job.key, progress, note)
         show_submitted(ids, as_json)  # at once, since an interrupt no longer withdraws them

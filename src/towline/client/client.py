@@ -119,14 +119,14 @@ class Client:
             self._run(submission.withdraw())
             raise
 
-    def check(self, job: Job) -> list[JobSpec]:
+    def check(self, job: Job, on_note: looking.Tell = lambda _: None) -> list[JobSpec]:
         """A dry run: raises the Refusal that `submit` would, sends no files, and returns what each member would run."""
         from towline.client.members import expand
         from towline.client.upload import Submission
 
         job = with_own_directives(job)
         members = expand(job, self.home.deployment)
-        self._run(Submission(self._session, members, job.key).check())
+        self._run(Submission(self._session, members, job.key, on_note).check())
         return [member.spec for member in members]
 
     def ids(self, words: Sequence[str], *, destructive: bool = False) -> list[JobId]:

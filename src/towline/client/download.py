@@ -20,7 +20,7 @@ from towline.client.fetching.following import Chain
 from towline.client.fetching.merging import OnConflict
 from towline.client.fetching.receipts import deployment_of
 from towline.client.fetching.record import Owner, count_if_whole, identity_of, prune_records, tries_of
-from towline.client.fetching.view import written_directories
+from towline.client.fetching.view import make_new_written_directories, written_directories
 from towline.client.session import Session
 from towline.host.tasks import batches, for_each
 from towline.protocol.api import GetJobs, Pin
@@ -225,6 +225,8 @@ async def _write(
             if goes_on and shared.postpones_delivered:
                 part = dataclasses.replace(part, postponed=places | {root: delivered})
         write = functools.partial(write_job, shared, output_reader, identity, inputs, output)
+        if inputs.paths and inputs.paths.written:
+            await asyncio.to_thread(make_new_written_directories, inputs.paths, inputs, output)
         written = written_directories(inputs.paths, root) if inputs.paths else []
         set_aside = await write(directory, "" if written or part.postponed else version, reader, owner, part)
         part = dataclasses.replace(part, is_interim=goes_on, is_written_directory=True)

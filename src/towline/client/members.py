@@ -5,9 +5,11 @@ import functools
 import os
 import re
 import subprocess
+from collections import ChainMap
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
@@ -36,10 +38,17 @@ from towline.protocol.deployment import Deployment
 from towline.protocol.jobs import WRITABLE_VARIABLE, Cells, JobSpec, MadeAtSubmission, SuccessCheck
 from towline.protocol.providers import ScriptSettings
 from towline.protocol.sizes import check_size
+from towline.shell.shells import shell_among
 from towline.store.tree_in import Filled
 
 _NOT_STORED = "0" * 64
 _OF_LOGIN_SHELLS = ("module", "ml", "source")
+
+
+class ShellScript(NamedTuple):
+    name: str
+    text: str
+    env: Mapping[str, str]  # that it starts with, as far as that is known
 
 
 @dataclass
@@ -54,8 +63,14 @@ class Member:
     asked_for: Sequence[str] = ()  # the real paths of `--bring`
     software: Mapping[str, Path | bytes] = field(default_factory=dict)  # the part of `bundle` that a key stands for
     named_outside: Collection[str] = ()  # the paths that it names and does not bring
-    writes: tuple[str, ...] = ()  # the directories of `--writes`, as the user named them
+    writes: tuple[str, ...] = ()  # the paths of `--writes`, as the user named them
     code: Collection[Path] = ()  # the binaries and scripts that it is seen to run
+    script: ShellScript | None = None  # its batch script, if that is one of sh or bash
+
+    @property
+    def written_folders(self) -> list[str]:
+        """A file of `--writes` travels only as a link's target does."""
+        return [path for path in self.writes if not os.path.isfile(path)]
 
 
 def expand(job: Job, deployment: Deployment | None = None, withheld_stdin: str = "") -> list[Member]:
@@ -278,7 +293,15 @@ def _member(
         if spec.queue.copy and number is not None:
             spec.queue.shared_id = copies.shared_id(spec.queue.copy, resolver.code)
     member = Member(spec, directory, {}, named, filled, code=resolver.code)
+    if script and start and shell_among(start.interpreter) in ("sh", "bash", "dash", "ksh"):
+        member.script = ShellScript(first, text, _scripts_variables(spec, machine, scope, seen_env))
     return member, bundle.finish()
+
+
+def _scripts_variables(spec: JobSpec, machine: Machine, scope: Scope, own: Mapping[str, str]) -> Mapping[str, str]:
+    given = machine.shell.env if scope.own_system or not scope.elsewhere else machine.shell.for_sites_software
+    of_queue = spec.queue.variables | {"PWD": spec.queue.directory} if spec.queue else {"PWD": spec.input_path}
+    return ChainMap(of_queue, dict(own), given)
 
 
 def _places_of(paths: Sequence[Path], directory: Path) -> list[str]:

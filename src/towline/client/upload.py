@@ -30,6 +30,7 @@ from towline.client.fetching.record import (
 from towline.client.known_digests import KnownDigests
 from towline.client.members import Member
 from towline.client.names import find_jobs, jobs_of_groups, read_words
+from towline.client.outside_advice import advise_on_outside_paths
 from towline.client.repeats import require_same_files, require_same_if_overtaken
 from towline.client.sending import upload_to_any_site
 from towline.client.session import Session
@@ -100,6 +101,11 @@ class Submission:
         if not session.network.home.deployment.is_one_machine:
             asked_for = {path for member in members for path in member.asked_for}
             await asyncio.to_thread(_refuse_keys, scans.values(), asked_for)
+        if not known:
+            first, is_one_machine = members[0], session.network.deployment.is_one_machine
+            advice = advise_on_outside_paths(first, scans[_sent_by(first)].paths, is_one_machine=is_one_machine)
+            if advice and not self._in_use:  # workflow tools show a stand-in's notes as errors
+                self._tell(advice)
         for scan in map(scans.__getitem__, {_sent_by(each) for each in members if each.spec.queue and each.spec.needs}):
             tops, deployment = [scan.paths.directory, *scan.paths.written], deployment_of(session.network.home)
             marked = await asyncio.to_thread(left_by_checkpoints, tops, deployment, self._received)
@@ -212,7 +218,7 @@ class Submission:
     def _last_back(self) -> list[JobId]:
         """After a restore, a job that the named ones have had may have run again since it came back."""
         following = (member for member in self._members if member.needs and member.needs.has_dependency)
-        tops = {top for member in following for top in (member.spec.input_path, *member.writes)}
+        tops = {top for member in following for top in (member.spec.input_path, *member.written_folders)}
         received = (self._read_marks(os.path.realpath(os.fsencode(top))) for top in tops)
         back = ids_in(span for each in received for span in (*each.whole, *each.without_removals))
         last = max((int(job.id) for job in self._named), default=0)
@@ -225,9 +231,10 @@ class Submission:
                 continue
             spec = member.spec
             received = self._received_by(spec.input_path) if needs.has_dependency else None
-            needs.put_into(spec, jobs, own, received, [self._received_by(top) for top in member.writes if received])
+            written = member.written_folders
+            needs.put_into(spec, jobs, own, received, [self._received_by(top) for top in written if received])
             if spec.queue and spec.queue.follows:
-                tops = {spec.input_path, *member.writes, *(directory_of[id] for id in spec.queue.follows)}
+                tops = {spec.input_path, *written, *(directory_of[id] for id in spec.queue.follows)}
                 spec.queue.received = [self._received_by(top) for top in sorted(tops) if top]
 
     def _received_by(self, directory: str) -> Received:

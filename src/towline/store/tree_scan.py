@@ -69,7 +69,7 @@ class Scanner:
     def scan(self, directory: Path, writes: Sequence[str] = ()) -> Scanned:
         """Raises Refusal, with the file's name, if something cannot be read or cannot travel.
 
-        The directories in `writes` travel as if links led to them.
+        The paths in `writes` travel as if links led to them.
         """
         try:
             root = os.path.realpath(os.fsencode(directory))
@@ -99,8 +99,8 @@ class Scanner:
         def is_held(path: bytes) -> bool:
             return not tops.isdisjoint((path, *parents_of(path)))
 
-        written = {self._written_directory(os.fsencode(name), way) for name in writes}
-        links += written
+        links += (changeable := {self._written_path(os.fsencode(name), way) for name in writes})
+        written = {path for path in changeable if not os.path.isfile(path)}
         for name, real in self._datasets.items():
             _check_place_of_dataset(real, root)
             self._resolve(name, way)
@@ -124,14 +124,19 @@ class Scanner:
         paths.written = sorted(top for top in written if written.isdisjoint(parents_of(top)))
         return Scanned(paths, inside, outside | links_on_the_way)
 
-    def _written_directory(self, name: bytes, way: _Way) -> bytes:
+    def _written_path(self, name: bytes, way: _Way) -> bytes:
         """The job may use the real path, or the one with links in it by which the user's shell knows it."""
         self._resolve(self._logical_path(name, real := os.path.realpath(name)), way)
         if any(is_within(real, top) for top in self._datasets.values()):
             raise Refusal(f"--writes: {os.fsdecode(name)} is part of a dataset, which no job may change")
-        if way.end != real or real in (b"/dev", b"/tmp") or not os.path.isdir(real):
-            raise Refusal(f"--writes takes a directory of yours that exists, and {os.fsdecode(name)} is none")
-        if not os.access(real, os.W_OK):
+        parent = os.path.dirname(real)
+        is_new = not os.path.lexists(real) and parent != b"/" and not is_within(real, way.root)
+        if way.end != real or real in (b"/dev", b"/tmp") or not (is_new or os.path.isdir(real) or os.path.isfile(real)):
+            raise Refusal(
+                "--writes takes a folder or a file of yours, or a new name in a folder outside the input directory,"
+                f" and {os.fsdecode(name)} is none"
+            )
+        if not os.access(parent if is_new else real, os.W_OK):
             raise Refusal(
                 f"--writes: changes could not come back to {os.fsdecode(name)}, since you may not write there"
             )

@@ -122,6 +122,19 @@ def written_directories(paths: SubmitterPaths, destination: bytes) -> list[bytes
     return [top for top in here if not (destination == paths.directory and is_within(top, destination))]
 
 
+def make_new_written_directories(paths: SubmitterPaths, inputs: Tree, output: Tree) -> None:
+    """Those of `--writes` that the job or its earlier legs have made, and this machine does not have yet."""
+    lacking = {top for top in paths.written if not os.path.lexists(top) and os.path.realpath(top) == top}
+    for entry in (each for each in inputs.entries if lacking and each.path not in inputs.history):
+        lacking.discard(
+            entry.path
+        )  # it was there at the submission, so this is another machine, or it has been removed
+    for entry in (each for each in output.entries if lacking and isinstance(each, Directory)):
+        if entry.path in lacking and os.access(os.path.dirname(entry.path), os.W_OK):
+            with contextlib.suppress(FileExistsError):
+                os.mkdir(entry.path, entry.mode & 0o777 | 0o700)
+
+
 class View:
     def __init__(
         self,
@@ -227,6 +240,8 @@ class View:
 
         self.before = {path: item for path, item in self.before.items() if is_shown(path)}
         self.after = {path: item for path, item in self.after.items() if is_shown(path)}
+        for top in (top for top in tops if top not in self.before and not self._is_inside(top)):
+            self.after.pop(top, None)  # the job has made it
         self.after |= {top: self.before[top] for top in tops if top in self.before and not self._is_inside(top)}
         if is_one_of_them:
             self.directory, self.is_submitted_directory = self._destination, True
