@@ -24,9 +24,21 @@ only while a witness is slow or away. Where one host's loss would leave a witnes
 `tests/simulation/voters.py` runs the real control store, store servers and marks through 60 rounds of restarts, crashes after a commit, disks that take no
 writes, old and empty disks, and edits of the agents and sites. Each rule was then taken out, to see whether the seeds notice.
 
-MUTATIONS
+With all rules, 400 seeds lost none of 23,390 promises. Of their 8,844 proven terms, 1,893 began without a witness.
 
-My first version of that simulation noticed only the first three. It had no crash between a commit and its mirrors, and no voter that could be read but not
+| Without this rule | First seed that lost a promise, of 150 |
+|---|---|
+| Two voters have each promise | 13 |
+| At most one voter is in doubt | 10 |
+| An agent's mark is compared with the records | 10 |
+| An emptied agent vouches for nothing | 99 |
+| Two voters have a term's number before it is proven. Otherwise two terms can share one, and the longer lost line wins. | 117 |
+| An agent with a term as high vouches for nothing; an unproven term gives an agent only its number | None |
+| The list of voters changes in two steps; both lists must have a commit meanwhile; no start does without a witness meanwhile | None |
+
+So the rules of the last two rows rest on the argument in `quorum.py`, and on tests that each is applied. Each needs four or more events in one order.
+
+My first version of that simulation noticed only the first three in 60 seeds. It had no crash between a commit and its mirrors, and no voter that could be read but not
 written, and most of its absent daemons were no voters. The suite keeps ten seeds and two of the broken rules.
 
 A real agent's mark is separate from its saved state. A standby copies that state from the acting agent only now and then, so it could not vouch with it.

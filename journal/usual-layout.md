@@ -18,6 +18,8 @@ A file is left out of `SubmitterPaths.written`. Only a folder's own receipt says
 The readers in `programs/script_patterns.py` were no use here. They turn a quoted blank into `_`, which is harmless in a pattern and names another folder in a path. `shell/shell_walk.py` keeps each word,
 and marks as unsure whatever a branch, a function or an unread file may have changed. A seeded test compares its sure words with bash's. That found that I had let an assignment in a pipeline last.
 
+Of 265 public scripts of sh or bash from the repositories of ocean models and their tools, each read alone with made-up folders for `$SCRATCH` and `$WORK`, none would be refused and 11 get a note. The slowest took 0.04 s.
+
 ## Not done
 
 - An append still sends the whole file, and `--writes` on an existing folder all that it holds.
