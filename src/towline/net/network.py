@@ -53,7 +53,7 @@ def gateway_order(gateways: Sequence[GatewayConfig], via: int, beside: str | Non
 
 def is_roundabout(gateways: Sequence[GatewayConfig], index: int, beside: str | None) -> bool:
     """Whether that gateway is on another host than the address `beside`, which has one of its own."""
-    near = [at for at, gateway in enumerate(gateways) if beside and _host_of(gateway.address) == _host_of(beside)]
+    near = [at for at, gateway in enumerate(gateways) if beside and host_of(gateway.address) == host_of(beside)]
     return bool(near) and index not in near
 
 
