@@ -1,5 +1,7 @@
 """A lone coordinator's copy of its records on a store server, to which they are opaque, and its mark at an agent."""
 
+import msgspec
+
 from towline.protocol.base import Message, Record
 
 
@@ -46,7 +48,7 @@ MirrorRequest = ReadMirror | UpdateMirror | RefillMirror
 MIRROR_PAGE_BYTES = 8 << 20
 
 
-class AgentMark(Record, frozen=True):
+class AgentMark(msgspec.Struct, frozen=True, kw_only=True):
     """How far a lone coordinator's records have got, as an agent remembers it. See `coordinator/control/quorum.py`."""
 
     term: int = 0  # the highest that has begun

@@ -176,8 +176,8 @@ class ShellWalk:
             plain = place.text if UNKNOWN in place.text else os.path.normpath(place.text)
             self._set("PWD", Word(plain, place.is_sure), is_sure=is_sure)
         elif name in _SETTERS:
-            for each in operands:
-                self._set(each.text.partition("=")[0], Word(UNKNOWN), is_sure=is_sure)
+            for operand in operands:
+                self._set(operand.text.partition("=")[0], Word(UNKNOWN), is_sure=is_sure)
         elif name in ("source", ".") and operands and (text := self._sourced(operands[0])) is not None:
             self._nesting += 1
             yield from self.commands(text, is_sure=is_sure and self._path(operands[0]).is_sure)
