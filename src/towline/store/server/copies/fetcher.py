@@ -52,15 +52,17 @@ class Fetcher:
                 source.connections_for(request.urgency).open(count)
 
     def hear_carrier(self, news: Carried) -> None:
-        async def pass_on() -> None:
+        """The dealer's successor is told too, since it takes over after a pause of only a second or two."""
+
+        async def pass_on(dealer: Server) -> None:
             with contextlib.suppress(StoreError):  # the servers then fetch them
-                await self._fleet.ask_dealer(
-                    self._fleet.network.identity.site, Awaited(carrier=news.carrier, digests=news.wanted)
-                )
+                await dealer.call(Awaited(carrier=news.carrier, digests=news.wanted))
 
         self.carriers.hear(news)
         if news.wanted and self.carriers.get(news.carrier):
-            self._fleet.background.start(pass_on())
+            servers = self._fleet.servers(self._fleet.network.identity.site)
+            for dealer in dict.fromkeys([servers[0], *sorted(servers, key=Server.is_suspect)[:2]]):
+                self._fleet.background.start(pass_on(dealer))
 
     async def fetch(self, request: Fetch) -> Fetched:
         """It goes on if its caller gives up, since its thread would go on writing to a pack that others finish."""
