@@ -62,7 +62,9 @@ enum {
     LAY_OUT,
     BIND_ABSTRACT,
     LOOK_AT_REPLACED,
-    OPEN_PIPE
+    OPEN_PIPE,
+    HOLD,
+    LOOK_AT_HELD
 };
 enum { OUTSIDE_CONTENT, OUTSIDE_NAME, OUTSIDE_PERHAPS, OUTSIDE_NAMELESS };
 /* `to` of a request about a path; `from` is then the rank. Earlier releases also send 3 to 5 for files. */
@@ -97,6 +99,7 @@ struct call {
     int is_in_mount; /* the paths are known to lead into a mount, so not to /proc or to an input from outside */
     int cancels; /* the call is a cancellation point of POSIX threads */
     int is_short; /* a write to one of the job's files has ended early */
+    int has_looked; /* what was stored through a mapping before the call began has been logged */
     int is_disk_full; /* the proxy can free no room */
     int ring, raced, thread, waits, appended;
 };
@@ -149,6 +152,7 @@ long change_by_path(struct call *call, int kind, int at, const char *path, int f
 long run_read(struct call *), on_resize(struct call *), on_touch(struct call *);
 long on_seek(struct call *), on_map(struct call *), on_bypass(struct call *);
 long on_sync(struct call *);
+long look_at_held(struct call *call, struct entry *entry, int64_t from, int64_t to); /* 0 or a verdict */
 long run_protect(struct call *), run_remap(struct call *);
 /* disk_faults.c */
 int is_of_a_sick_disk(long result);

@@ -4,8 +4,21 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+/* A call keeps one answer, and may need others after this one. */
+long look_at_held(struct call *call, struct entry *entry, int64_t from, int64_t to) {
+    if (call->has_looked) return 0;
+    long verdict = consent(call, (struct request){LOOK_AT_HELD, entry->id, from, to}, file_table->epoch);
+    call->has_looked = !verdict;
+    return verdict;
+}
+
 static long make_present(struct call *call, struct entry *entry, int64_t from, int64_t to) {
-    if (entry->flags & FOREIGN) return need(call, (struct request){RECALL, entry->id});
+    if (entry->flags & HELD_ELSEWHERE && call->number != SYS_mmap) {
+        long verdict = from < 0 ? 0 : look_at_held(call, entry, from, to);
+        if (verdict) return verdict;
+    } else if (entry->flags & FOREIGN) {
+        return need(call, (struct request){RECALL, entry->id});
+    }
     if (!(entry->flags & STALE) || from < 0 || is_present(entry, from, to)) return 0;
     return consent(call, (struct request){FETCH, entry->id, from, to}, entry->version);
 }
@@ -40,7 +53,7 @@ static long on_read(struct call *call) {
     int64_t version = entry->version;
     await_batch(entry);
     if (call->raced) hold(call, &entry->lock), version = entry->version;
-    int64_t from = entry->flags & STALE ? offset_of(call) : 0;
+    int64_t from = entry->flags & (STALE | HELD_ELSEWHERE) ? offset_of(call) : 0;
     long result = mend_if_torn(call, entry, status.st_size);
     if (!result) result = make_present(call, entry, from, end_of(from, bytes_of(call)));
     if (!result) result = note_first_read(call, entry);
@@ -89,7 +102,7 @@ long run_remap(struct call *call) {
 
 static long on_protect(struct call *call) {
     struct request request = {MAKE_WRITABLE, 0, call->arg[0], end_of(call->arg[0], call->arg[1])};
-    return consent(call, request, file_table->epoch) ?: PASS;
+    return consent(call, request, file_table->epoch) ?: perform(call);
 }
 
 long run_protect(struct call *call) {
@@ -104,9 +117,12 @@ long on_map(struct call *call) {
     if (!entry && writes && S_ISREG(status.st_mode) && status.st_nlink)
         return consent_for_path(call, (struct request){WRITE_OUTSIDE}, call->arg[4], "") ?: PASS;
     if (!entry) return PASS;
-    if (writes) return need(call, (struct request){UNSUPPORTED, entry->id, 0, status.st_size, SHARED_MAPPING});
-    if (!file_table->alone && !(entry->flags & MAPPED)) return need(call, (struct request){MAP, entry->id});
+    if (writes && shim_level() < SINCE_WRITABLE_MAPPINGS)
+        return need(call, (struct request){UNSUPPORTED, entry->id, 0, status.st_size, SHARED_MAPPING});
+    if (writes && (SYS(fcntl, call->arg[4], F_GETFL) & O_ACCMODE) != O_RDWR) return -EACCES;
     hold(call, &entry->lock);
+    if (writes && !(entry->flags & HELD)) return need(call, (struct request){HOLD, entry->id});
+    if (!file_table->alone && !(entry->flags & MAPPED)) return need(call, (struct request){MAP, entry->id});
     file_table->mapped_marks[slot_number(file_table, entry)] = 1;
     if (call->arg[3] & MAP_SHARED) {
         entry->used |= USED_SHARED_MAPPING;
@@ -122,7 +138,7 @@ long on_map(struct call *call) {
 static int is_as_noted(struct entry *entry, const struct stat *status) {
     struct entry now;
     note_status(&now, status);
-    return now.size == entry->size && (entry->unstamped || now.mtime_ns == entry->mtime_ns);
+    return now.size == entry->size && (entry->unstamped || entry->flags & HELD || now.mtime_ns == entry->mtime_ns);
 }
 
 static int sets_mode(long number) { return number == SYS_chmod || number == SYS_fchmod || number == SYS_fchmodat; }

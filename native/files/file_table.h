@@ -33,7 +33,9 @@ enum {
     KEEPS_UNFETCHED = 2048, /* a longer one must not be overwritten until it has been fetched */
     MAY_RUN = 4096, /* it is a program, and some node may be running it */
     INCOMPLETE = 8192, /* it is a directory, and the disk may lack some of its files: pilot/files/replica/deferred.py */
-    SHARABLE = 16384 /* no other node has an exclusive `flock` lock on it, or can take one without asking this one */
+    SHARABLE = 16384, /* no other node has an exclusive `flock` lock on it, or can take one without asking this one */
+    HELD = 32768, /* it may be changed here through a mapping: see pilot/files/coherence/writable_mappings.py */
+    HELD_ELSEWHERE = 65536 /* it may be on another node, and so is FOREIGN too */
 };
 
 struct lock {

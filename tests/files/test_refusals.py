@@ -75,7 +75,6 @@ async def test_harmless_use_of_the_outside_fails_nothing(job, tmp_path):
 @pytest.mark.parametrize(
     ("call", "words"),
     [
-        ("__import__('mmap').mmap(os.open('f', os.O_RDWR), 0)", "mapped f for writing"),
         ("os.mknod('device', 0o020600)", "made a device in the working directory"),
         ("os.link(f'/proc/self/fd/{os.open(\".\", os.O_TMPFILE | os.O_RDWR)}', 'g', src_dir_fd=0)", "O_TMPFILE"),
         ("open('../beside', 'w')", "/beside, which is outside"),
@@ -117,7 +116,8 @@ async def test_a_file_past_the_limit_fails_the_job(job):
         assert "only 2,200,000" in job.failures.pop()
 
 
-async def test_a_mapping_that_is_made_writable_later_is_found_out(job):
+async def test_in_an_earlier_releases_job_a_mapping_that_is_made_writable_later_is_found_out(job):
+    job.level = Since.WRITABLE_MAPPINGS - 1
     (job.inputs / "f").write_text("content")
     (a,) = await job.start(1)
     await a(
@@ -225,7 +225,8 @@ async def test_a_cache_outside_is_read_only_for_every_call_and_nothing_is_droppe
         assert f"tried to change {cache}/result" in job.failures.pop()
 
 
-async def test_a_shared_mapping_that_is_made_writable_fails_the_job_though_the_disk_shows_nothing(job):
+async def test_in_an_earlier_releases_job_a_shared_mapping_that_is_writable_or_made_so_fails_it(job):
+    job.level = Since.WRITABLE_MAPPINGS - 1
     (a,) = await job.start(1)
     await a("""
 libc, pointer = ctypes.CDLL(None), ctypes.c_void_p
@@ -235,6 +236,8 @@ first, private, second = (libc.mmap(None, 4096, 1, kind, fd, 0) for kind in (1, 
 moved = libc.mremap(pointer(second), 4096, 1 << 24, 1)
 """)
     assert await a("libc.mprotect(pointer(private), 4096, 3)") == 0 and not job.failures
+    assert isinstance(await a.attempt("__import__('mmap').mmap(fd, 0)"), OSError)
+    assert "mapped data for writing" in job.failures.pop()
     for name in ("first", "moved"):
         await a(f"libc.mprotect(pointer({name}), 4096, 3)")
         assert "data was changed, or was about to be, through a MAP_SHARED" in job.failures.pop()
@@ -251,6 +254,7 @@ async def test_in_an_earlier_releases_job_make_is_only_told_that_it_cannot_have_
 
 
 async def test_astropy_and_joblib_are_only_told_that_what_they_try_first_does_not_work(job):
+    job.level = Since.WRITABLE_MAPPINGS - 1  # today astropy's mapping works
     (a,) = await job.start(1)
     await a("os.write(fd := __import__('tempfile').mkstemp()[0], b' ')")
     assert (await a.attempt("__import__('mmap').mmap(fd, 1)")).errno == errno.ENODEV

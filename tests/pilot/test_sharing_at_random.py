@@ -51,7 +51,7 @@ def under_mpiexec(directory):
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-@pytest.mark.parametrize("program", ["pipes.py"])
+@pytest.mark.parametrize("program", ["pipes.py", "mappings.py"])
 async def test_a_random_program(two_sites, tmp_path, program, seed):
     rig, chance = two_sites, random.Random(seed)
     expected = await asyncio.to_thread(under_mpiexec, prepare(tmp_path / "stock", program, seed))

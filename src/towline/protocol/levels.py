@@ -88,6 +88,7 @@ class Since:
     # Level 7 is this release's.
     NAMED_PIPES = 7  # a process may make a named pipe among the job's files, and says when it opens one
     GATHERED_WRITES = 7  # small one-sided writes share a frame, which an earlier rank could not read
+    WRITABLE_MAPPINGS = 7  # a process may change one of the job's files through a shared mapping
     CELLS = 7  # splits by node, shared windows and `gethostid` go by the cell, in a job that has cells
     SUCCESS_FROM_STEPS = 7  # only a step gives the success text, and without MPI a rank may run only one program
     TRACED_STAY_UNSAVED = 7  # no image holds a Go program, so it is given the submitter's paths

@@ -35,6 +35,8 @@ KEEPS_UNFETCHED = 2048
 MAY_RUN = 4096
 INCOMPLETE = 8192
 SHARABLE = 16384
+HELD = 32768
+HELD_ELSEWHERE = 65536
 CREATED = 0
 LINKED = 1
 REMOVED = 2
@@ -329,6 +331,8 @@ class Kind(enum.IntEnum):
     BIND_ABSTRACT = 29
     LOOK_AT_REPLACED = 30
     OPEN_PIPE = 31
+    HOLD = 32
+    LOOK_AT_HELD = 33
 
 
 class MountsHeader(ctypes.Structure):

@@ -8,7 +8,7 @@ import functools
 import glob
 import logging
 import os
-from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 from towline.host.heap import release_unused_memory
@@ -26,6 +26,7 @@ from towline.pilot.files.coherence.locks import Locks
 from towline.pilot.files.coherence.pipe_users import PipeUsers
 from towline.pilot.files.coherence.token_holder import TokenHolder
 from towline.pilot.files.coherence.unlinked import Unlinked
+from towline.pilot.files.coherence.writable_mappings import WritableMappings
 from towline.pilot.files.cuts.frozen import Cuts
 from towline.pilot.files.cuts.last_set import versions_to_keep
 from towline.pilot.files.cuts.layout import LaidOut, lay_out
@@ -41,6 +42,7 @@ from towline.pilot.files.owner.looking import Looking
 from towline.pilot.files.owner.made_scripts import made_scripts
 from towline.pilot.files.owner.puts import Puts
 from towline.pilot.files.replica.changes import (
+    AboutHolding,
     Change,
     ChangesDisk,
     Claimed,
@@ -123,6 +125,7 @@ class Workspace:
         self._locks = Locks(replica, exchange, OutsideLocks(replica, self._identities), tasks)
         self._deadlocks = Deadlocks(replica, exchange)
         self._claims = Claims(replica, exchange)
+        self._mappings = WritableMappings(context, replica, exchange, self._claims, content, cuts.preserve, tasks)
         self._pipe_users = PipeUsers(context, replica, exchange)
         self._inputs = OutsideInputs(context, exchange)
         self._unlinked = Unlinked(replica, exchange, self._on_forgotten)
@@ -136,7 +139,16 @@ class Workspace:
         self._tracer = tracer = Tracer(context.run_dir, self._raw_paths, self._on_error)
         self._running = Running(replica, exchange)
         self._content_requests = ContentRequests(
-            replica, exchange, self._claims, content, cuts, tracer, self._running, tasks, self._raw_calls
+            replica,
+            exchange,
+            self._claims,
+            content,
+            cuts,
+            tracer,
+            self._running,
+            tasks,
+            self._raw_calls,
+            self._mappings,
         )
         self._mending = Mending(replica, exchange)
         handlers: Handlers = {
@@ -149,7 +161,10 @@ class Workspace:
             **TurnRequests(file_table, self._token, self._locks, self._deadlocks).handlers,
             **OutsideRequests(replica, self._outside, self._inputs, self._identities).handlers,
         }
-        messages, bring = GlibcMessages(replica, self._token, self._claims.recall), self._content_requests.bring
+        messages, bring = (
+            GlibcMessages(replica, self._token, self._content_requests.recall),
+            self._content_requests.bring,
+        )
         guard = Guard(replica, self._outside, self._raw_paths, self._raw_calls, tracer, messages, bring, tasks)
         self._requests = Requests(context, replica, exchange, guard, handlers, tasks)
         self._laying_out: asyncio.Future[LaidOut] | None = None
@@ -301,6 +316,12 @@ class Workspace:
         if not is_code(bytes(path)):
             await self._content_requests.bring_whole(bytes(path), keep_current=True)
 
+    async def expect_stores(self, path: Path) -> None:
+        """Before a restored process gets its writable mapping of the file again."""
+        await self.expect_look(path)
+        if (file_id := self._replica.id_of(path.stat())) is not None:
+            await self._content_requests.hold(file_id)
+
     async def compare_between_nodes(self, path: bytes) -> None:
         """For a site's file that a process reads. The job fails if another node has read other bytes there."""
         with contextlib.suppress(OSError):
@@ -359,9 +380,13 @@ class Workspace:
         )
         self._replica.file_table.set_filters(chosen)
 
-    def all_readable(self) -> contextlib.AbstractContextManager[None]:
+    @contextlib.contextmanager
+    def all_readable(self) -> Iterator[None]:
         """For while processes are restored: they may have files open that their modes no longer let anyone reach."""
-        return self._replica.modes.all_readable()
+        self._mappings.is_restoring = True
+        with self._replica.modes.all_readable():
+            yield
+        self._mappings.is_restoring = False
 
     def locate(self, device: int, inode: int) -> Path | None:
         """A path that one of the job's files has now, though the name by which it was opened may be gone."""
@@ -402,6 +427,7 @@ class Workspace:
 
     async def count_anew(self) -> None:
         """Returns once all that was written on this node so far belongs to an earlier period."""
+        await self._mappings.log_all()
         self._exchange.flush(CountAnew(0))
         if self._context.node == 0:
             self._replica.model.counted.begin_anew()
@@ -450,6 +476,7 @@ class Workspace:
 
     async def settle(self) -> None:
         await self._mending.mend()
+        await self._mappings.settle()
         await self._unlinked.begin_cut()
         await self._exchange.settle()
 
@@ -459,10 +486,17 @@ class Workspace:
         facts.abandoned_names = sorted(self._outside.memory.abandoned)
         facts.outside = self._inputs.fingerprints if self._context.node == 0 else {}
         facts.pipe_slots = dict(self._pipe_users.first_slots)
-        return self._cuts.freeze(self._unlinked.unwanted(), facts)
+        frozen = self._cuts.freeze(self._unlinked.unwanted(), facts)
+        try:
+            await self._mappings.set_aside()
+        except BaseException:
+            frozen.discard()
+            raise
+        return frozen
 
     def thaw(self) -> None:
         self._unlinked.end_cut()
+        self._mappings.thaw()
 
     async def close(self) -> None:
         if self._closed:
@@ -513,6 +547,8 @@ class Workspace:
             self._outside.disks.on_change(change, origin)
         elif isinstance(change, ReadOutside):
             self._inputs.compare(change)
+        elif isinstance(change, AboutHolding):
+            await self._mappings.on_change(change, origin)
         elif isinstance(change, OpensPipe):
             self._pipe_users.on_change(change)
         elif isinstance(change, Stuck):

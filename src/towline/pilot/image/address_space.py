@@ -153,6 +153,7 @@ class AddressSpace:
             if guarded := by_index[index]:
                 guarded.guards = [*guarded.guards, (address, length)]
         self.mappings: list[Mapping] = list(filter(None, by_index))
+        self.of_job_files = [each for each in self.mappings if each.source and each.source.root == "job"]
         # With pages to save, so they must be opened up for the copy.
         self.unreadable = [each for each in self.mappings if each.filled and not each.protection & mmap.PROT_READ]
         runs = np.concatenate((own[is_listed[own[:, 2]]], np.array(others, np.int64).reshape(-1, 3)))

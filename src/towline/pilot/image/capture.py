@@ -8,7 +8,8 @@ from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
 from towline.pilot.cells import NodeCells
-from towline.pilot.contracts import CannotCut
+from towline.pilot.contracts import CannotCut, NodeContext
+from towline.pilot.files.errors import readable
 from towline.pilot.image import copies, event_files
 from towline.pilot.image.address_space import AddressSpace, MappedFiles
 from towline.pilot.image.cell_memory import Identity
@@ -242,6 +243,28 @@ def _pending_signals(pid: int, report: Report, found: procfs.Stat, status: dict[
     if own and found.threads > 1:
         raise Unsupported("has a thread that leaves a blocked signal pending. Let the thread take the signal")
     return own | int(status[b"ShdPnd"], 16) & ~_IGNORED_SIGNALS
+
+
+def check_mapped_files(ranks: Sequence[CapturedRank], context: NodeContext) -> None:
+    """All who have mapped a file that one of them can change must come back on one node."""
+    mappings = [
+        (captured.rank, mapping)
+        for captured in ranks
+        for process in captured.processes
+        for mapping in process.space.of_job_files
+    ]
+    cells, spec = context.cells, context.launch.spec
+    users = {each.source: set[int]() for _, each in mappings if each.changes_its_file}
+    for rank, mapping in mappings if users else ():
+        users.get(mapping.source, set()).add(cells.slot_of(rank, spec))
+    for place, slots in users.items():
+        if place and not cells.stay_together(slots, spec):
+            name = readable(place.path)
+            if cells.are_of_one_cell(slots, spec):
+                context.need_whole_cells(f"its processes share {name} through a mapping")
+            raise CannotCut(
+                f"several cells share {name} through a mapping. Give --ranks-per-cell, or use read and write"
+            )
 
 
 def note_what_is_shared(ranks: Sequence[CapturedRank], cells: NodeCells) -> None:

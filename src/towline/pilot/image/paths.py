@@ -28,6 +28,8 @@ class LazyFiles(JobFiles, Protocol):
 
     def locate(self, device: int, inode: int, /) -> Path | None: ...
 
+    async def expect_stores(self, path: Path, /) -> None: ...
+
     def forget_ranks(self, ranks: Collection[int], /) -> None: ...
 
     def note_restored_ids(self, ids: Collection[int], /, *, is_other_account: bool) -> None: ...
@@ -71,6 +73,10 @@ class Roots:
                 await self._lazy_files.expect_look(None)
             elif file.place and file.place.root == "job":
                 await self._lazy_files.expect_look(Path(os.fsdecode(self.path(file.place))))
+
+    async def expect_stores(self, place: Place) -> None:
+        if self._lazy_files and place.root == "job":
+            await self._lazy_files.expect_stores(Path(os.fsdecode(self.path(place))))
 
     async def materialize(self, place: Place) -> None:
         if self._lazy_files and place.root != "bundle":

@@ -28,6 +28,7 @@ from towline.pilot.image.capture import (
     NodeAtCut,
     Report,
     capture_rank,
+    check_mapped_files,
     note_what_is_shared,
 )
 from towline.pilot.image.cell_memory import CellMemory, Identity, makers_and_sizes
@@ -650,6 +651,7 @@ class Processes:
         # Describing a rank may empty and refill its pipes, so it must finish before any process is released.
         await to_the_end(self._run(describe))
         note_what_is_shared(ranks, self._context.cells)
+        check_mapped_files(ranks, self._context)
 
     async def _fill_buffers(self, processes: Sequence[CapturedProcess], buffers: dict[int, Room]) -> None:
         buffers |= self._buffers.take({process.remote.pid: process.space.size_bytes for process in processes})

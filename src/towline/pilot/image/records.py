@@ -1,5 +1,6 @@
 """The stored format of process images: a manifest for each node, which names a manifest for each of its ranks."""
 
+import mmap
 import os
 import socket
 import stat
@@ -75,6 +76,10 @@ class Mapping(msgspec.Struct, array_like=True, gc=False):
     guards: list[tuple[int, int]] = []  # address and length of pages that fault on any access
     lock: int | None = None  # the flags for mlock2
     sealed: bool = False
+
+    @property
+    def changes_its_file(self) -> bool:
+        return bool(self.flags & mmap.MAP_SHARED and self.protection & mmap.PROT_WRITE)
 
 
 class Pages(msgspec.Struct, array_like=True):

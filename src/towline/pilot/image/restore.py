@@ -298,6 +298,8 @@ class Restoration:
 
         for place in {mapping.source for mapping in state.mappings if mapping.source and mapping.source.root}:
             await self.roots.materialize(place)
+        for place in {mapping.source for mapping in state.mappings if mapping.source and mapping.changes_its_file}:
+            await self.roots.expect_stores(place)
 
         def prepare() -> Filling:
             fence, filling = self.context.fence, filling_for(remote, state, self._windows)

@@ -7,7 +7,7 @@ with it. A file that has been recalled is not claimed again: each write to it is
 import asyncio
 from collections import Counter, defaultdict
 
-from towline.host.layouts.files import FOREIGN, KEEPS_UNFETCHED, MAPPED_ELSEWHERE, QUIET, SOLE
+from towline.host.layouts.files import FOREIGN, HELD_ELSEWHERE, KEEPS_UNFETCHED, MAPPED_ELSEWHERE, QUIET, SOLE
 from towline.host.tasks import Wakeup
 from towline.pilot.files.coherence.exchange import Exchange
 from towline.pilot.files.replica.changes import Claimed, Recalled, Released
@@ -54,7 +54,7 @@ class Claims:
                 self._claimants[file_id] -= 1
                 if not self._claimants[file_id]:
                     del self._claimants[file_id]
-                    if self._replica.is_laid(file_id):
+                    if self._replica.is_laid(file_id) and not self._replica.entry(file_id).flags & HELD_ELSEWHERE:
                         self._replica.entry(file_id).flags &= ~FOREIGN
             self._released.notify()
         elif change.id in self._replica.slots:

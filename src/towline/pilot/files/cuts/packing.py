@@ -138,8 +138,8 @@ class Repacking:
                 as_at_the_cut = [(start, end, replica.records.source_of(piece))]
                 async with replica.entry(file_id).lock:
                     replica.drain()
-                    is_torn = replica.entry(file_id).lock.torn
-                    if is_torn or replica.model.inodes[file_id].sources.within(start, end) != as_at_the_cut:
+                    may_differ = replica.entry(file_id).lock.torn or file_id in replica.held
+                    if may_differ or replica.model.inodes[file_id].sources.within(start, end) != as_at_the_cut:
                         continue
                     await read_at(fd, memoryview(data), start)
                 (await self._packer.room_for(file_id, start, piece.length))[:] = data

@@ -102,7 +102,7 @@ class Dropping:
             if index % _FILES_PER_TURN == 0:
                 await asyncio.sleep(0)
             inode = self._unchanged_at(file.path, stat.S_IFREG, since_ns)
-            if not inode or inode.size != file.size_bytes:
+            if not inode or inode.size != file.size_bytes or inode.id in self._replica.held:
                 continue
             if not all(self._unchanged_at(link, stat.S_IFLNK, since_ns) for link in file.links):
                 continue

@@ -97,6 +97,28 @@ class Released(_Change):
     """Ends all of the sender's claims. `id` is the file that was recalled."""
 
 
+class Holds(_Change):
+    """The sender's processes may now change the file through a mapping, until it has LetGo."""
+
+
+class LetGo(_Change):
+    """All that they stored has been sent."""
+
+
+class AskedHolder(_Change):
+    """The holder is to send what was stored in this range, or to let go if it can."""
+
+    holder: int
+    question: int
+    start: int
+    end: int
+
+
+class ToldByHolder(_Change):
+    asker: int
+    question: int
+
+
 class Dropped(_Change):
     """No process on any node has this unlinked file open. It travels as `Batch.dropped`."""
 
@@ -170,7 +192,8 @@ class Stuck(_Change):
 NameChange = Created | Linked | Removed | Renamed
 ContentChange = Wrote | Resized | Touched
 _AboutOutside = ReadOutside | SoughtInMemory | FoundInMemory | ChangesDisk | Echo | ProgramNews | OpensPipe
-_AboutClaims = Claimed | Recalled | Released | Wanted
+AboutHolding = Holds | LetGo | AskedHolder | ToldByHolder
+_AboutClaims = Claimed | Recalled | Released | Wanted | AboutHolding
 Change = NameChange | ContentChange | _AboutClaims | Dropped | CountAnew | ShortOfRoom | Stuck | _AboutOutside
 
 encode_changes = msgspec.msgpack.Encoder().encode

@@ -138,7 +138,8 @@ class Entry(ctypes.Structure):
         self.size, self.mtime_ns, self.unstamped = status.st_size, mtime_of(status), False
 
     def is_as_noted(self, status: os.stat_result) -> bool:
-        return bool(self.size == status.st_size and (self.unstamped or self.mtime_ns == mtime_of(status)))
+        has_its_time = self.unstamped or self.mtime_ns == mtime_of(status) or self.flags & native.HELD
+        return bool(self.size == status.st_size and has_its_time)
 
 
 class _MoreFiles(ctypes.Structure):

@@ -35,7 +35,7 @@ from towline.pilot.files.replica.early_bytes import EarlyBytes
 from towline.pilot.files.replica.file_table import NO_SLOT, USED_BITS, Entry, FileTable, Record
 from towline.pilot.files.replica.idle_files import UNASKED, IdleFiles
 from towline.pilot.files.replica.inode_records import InodeRecords
-from towline.pilot.files.replica.model import AtNode, Fresh, Inode, Model, unlinked_name
+from towline.pilot.files.replica.model import AtNode, Fresh, Inode, Model, is_library, unlinked_name
 from towline.pilot.files.replica.modes import Modes
 from towline.pilot.files.replica.mounts import Mounts
 from towline.pilot.files.replica.own_changes import changes_from
@@ -78,6 +78,7 @@ class Replica:
         self.keeps_all_current = False
         self.fault: CannotFollow | None = None  # that the disk may not show, and for which no cut may count
         self.mapped_elsewhere: set[int] = set()
+        self.held: dict[int, Spans[None]] = {}  # by file that a mapping may change here: `MappedBlocks.doubtful`
         self.lately_made = deque[int](maxlen=_MOST_LATELY_MADE)  # by this node's processes
         self.unsynced: set[int] = set()  # see `late_errors.py`
         # For `audit.py`:
@@ -149,6 +150,8 @@ class Replica:
         for change in changes:
             if not isinstance(change, (Wrote, Resized, Touched)):
                 self._check_name_was_free(change)
+                if change.id in self.held:
+                    self._send_if_library(change)
                 self.cleared.note_change(change)
                 self._change_names(change, show=show)
                 self.outbox.append(change)
@@ -160,6 +163,12 @@ class Replica:
                 self._adopt(self._as_append(change) if change.id in self.uses.sights.appending else change)
         for file_id, appended in written.items():
             self.on_written(file_id, appended)
+
+    def _send_if_library(self, change: NameChange) -> None:
+        """Some linkers write through a mapping, and then rename. Another node's loader will not ask for that."""
+        name = change.new_name if isinstance(change, Renamed) else change.name
+        if is_library(name) and not (self._is_alone or isinstance(change, Removed)):
+            self._adopt(Wrote(change.id, 0, self.model.inodes[change.id].size, change.time_ns))
 
     def _as_append(self, change: ContentChange) -> ContentChange:
         """In a file that Fortran has opened at its end. There `endfile` sets the size that the file has already."""

@@ -10,11 +10,13 @@ from towline.pilot.files.coherence.claims import Claims
 from towline.pilot.files.coherence.content import Content
 from towline.pilot.files.coherence.evicting import Evicting
 from towline.pilot.files.coherence.exchange import Exchange
+from towline.pilot.files.coherence.writable_mappings import WritableMappings
 from towline.pilot.files.cuts.frozen import Cuts
 from towline.pilot.files.errors import MadeWritable, Unseen
 from towline.pilot.files.replica.audit import check_file
 from towline.pilot.files.replica.processes import shared_mappings
 from towline.pilot.files.replica.replica import Replica
+from towline.pilot.files.replica.spans import END
 from towline.pilot.files.requests.requests import Handlers, Kind, Request
 from towline.pilot.files.requests.running import Running
 from towline.pilot.files.tracing.raw_calls import RawCalls
@@ -38,13 +40,17 @@ class ContentRequests:
         running: Running,
         tasks: Tasks,
         raw_calls: RawCalls,
+        mappings: WritableMappings,
     ) -> None:
+        self._mappings = mappings
         self._replica, self._exchange, self._claims = replica, exchange, claims
         self._content, self._cuts, self._tracer, self._running = content, cuts, tracer, running
         self._unwatched, self._raw_calls = Unwatched(replica, claims, content, tasks), raw_calls
         self._header, self._evicting = replica.file_table.header, Evicting(replica)
         self.handlers: Handlers = {
-            Kind.RECALL: lambda request: claims.recall(request.file_id),
+            Kind.RECALL: lambda request: self.recall(request.file_id),
+            Kind.HOLD: lambda request: self.hold(request.file_id),
+            Kind.LOOK_AT_HELD: self._look_at_held,
             Kind.FETCH: lambda request: self._fetch(request.file_id, request.start, request.end, request.thread),
             Kind.PRESERVE: self._before_overwriting,
             Kind.MAP: lambda request: self._keep_current(request.file_id),
@@ -54,6 +60,19 @@ class ContentRequests:
             Kind.UNSEEN: self._check,
             Kind.COUNT_BLOCKS: self._count_blocks,
         }
+
+    async def recall(self, file_id: int) -> None:
+        """Returns once no other node can change the file without saying so."""
+        await self._mappings.recall(file_id)
+        await self._claims.recall(file_id)
+
+    async def hold(self, file_id: int) -> int | None:
+        self._evicting.keep(file_id)
+        return await self._mappings.hold(file_id)
+
+    async def _look_at_held(self, request: Request) -> int:
+        await self._mappings.look(request.file_id, request.start, request.end)
+        return int(self._header.epoch)
 
     async def _go_unwatched(self, _: Request) -> int:
         self._raw_calls.note_no_listener()
@@ -80,9 +99,14 @@ class ContentRequests:
     async def _make_writable(self, request: Request) -> int:
         """For `mprotect` of a range in which one of the job's files may be mapped."""
         replica, root = self._replica, bytes(self._replica.root)
-        for start, end, _, path in shared_mappings(b"/proc/%d" % request.thread, root):
+        for start, end, inode, path in shared_mappings(b"/proc/%d" % request.thread, root):
             if start < request.end and request.start < end:
-                file_id = replica.id_of(os.stat(path)) if os.path.exists(path) else None
+                entry = replica.file_table.find(os.fstat(replica.root_fd).st_dev, inode)
+                file_id = int(entry.id) if entry and entry.id in replica.slots else None
+                if file_id and self._mappings.is_allowed:
+                    if error := await self.hold(file_id):
+                        return error
+                    continue
                 replica.fault = MadeWritable(replica.model.path(file_id) if file_id else path[len(root) + 1 :])
                 self._cuts.on_error(replica.fault)
         return int(self._header.epoch)
@@ -130,6 +154,7 @@ class ContentRequests:
     async def bring(self, file_id: int, keep_current: bool) -> None:
         if keep_current:
             await self._keep_current(file_id)
+        await (self._mappings.recall(file_id) if keep_current else self._mappings.look(file_id, 0, END))
         await self._claims.recall(file_id)
         self._content.unread.note_asked_for(file_id)
         await self._content.bring(file_id)
@@ -158,6 +183,7 @@ class ContentRequests:
         if not preloaded:
             self._content.unread.has_unseen_readers = True
             await self._replica.deferred.bring_all()
+            await self._mappings.look_at_all_elsewhere()
         if not preloaded and (self._replica.missing or self._claims.any_foreign):
             for file_id in list(self._replica.model.inodes):
                 await self._claims.recall(file_id)
