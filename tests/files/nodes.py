@@ -166,7 +166,8 @@ class Job:
         self.inputs.mkdir()
         self.epoch, self.spaces, self.pages, self.puppets, self.switch = LATE_EPOCH, [], [], [], None
         self.failures, self.breaks, self.needs_cells = [], [], []
-        self._outputs, self.level = itertools.count(), LEVEL
+        self._outputs = itertools.count()
+        self.level = None  # an earlier one, for the processes too
 
     async def start(self, nodes, saved=None, *, delay_s=0.0, ranks_per_node=1, **options):
         """Ends the running incarnation. Returns one process on each node."""
@@ -177,13 +178,13 @@ class Job:
         spec = JobSpec(programs=[ranks], inputs=await TreeUploader(self.store).put_directory(self.inputs), **options)
         places = [Assignment(pilot="p", node=n, endpoint=Endpoint("a", ""), held=[n]) for n in range(nodes)]
         launch = Launch(incarnation=Incarnation("1", self.epoch), user="u", spec=spec, nodes=places, input_sites=[])
-        launch.level, launch.fan_out = self.level, 2  # four nodes are then enough for one to pass notes on
+        launch.level, launch.fan_out = self.level or LEVEL, 2  # four nodes are then enough for one to pass notes on
         for node in range(nodes):
             run_dir = self.path / f"e{self.epoch}n{node}"
             (data_dir := self.path / f"e{self.epoch}n{node}-data").mkdir()
             run_dir.mkdir()
             run_dir = RunPath(run_dir)
-            self.pages.append(page := NodePage(run_dir, self.level))
+            self.pages.append(page := NodePage(run_dir, self.level) if self.level else NodePage(run_dir))
             page.lease_until(1e9)
             peers, fail, break_off = self.switch.peers(node), self.failures.append, self.breaks.append
             context = NodeContext(
