@@ -1,7 +1,7 @@
 """Keeps a moving job's next slots and the target of its copy together, so that its state crosses a link only once.
 
 A job that restarts where it ran needs a second copy anywhere, and so can take whichever link is free. That makes its
-own site the best, as long as slots are due there.
+own site the best, as long as slots are due there, and its storage has time for restores beside the copies.
 """
 
 from collections import Counter
@@ -37,6 +37,23 @@ def holders(job: Job) -> list[Site]:
     if job.phase == "running" or cuts.queued:
         return []
     return cuts.copying[-1].copy_to[:2] if cuts.copying else cuts.checkpoint_sites
+
+
+def storage_delay_s(site: Site) -> float:
+    """How much longer than its links the site's storage would take, if the jobs that it copies also restarted there."""
+    more_s_per_byte = costs.PASSES_PER_MOVE / site.storage.bytes_s - 1 / costs.outflow_bytes_s(site)
+    if more_s_per_byte <= 0:
+        return 0.0
+    left = [each.left_bytes for link in site.links.values() for cut, each in link.copies.items() if not cut.is_periodic]
+    delay_s = more_s_per_byte * (sum(left) - max(left, default=0.0))
+    return delay_s if delay_s > SHORT_S else 0.0
+
+
+def second_sites(job: Job) -> list[Site]:
+    """Where its newest cut is held or is on its way to, apart from the job's own site."""
+    cut = job.cuts.last or (job.cuts.copying[-1] if job.cuts.copying else None)
+    sites = [] if job.cuts.held and not job.cuts.last else cut.copy_to[:2] if cut else holders(job)
+    return [site for site in sites if site is not job.stay.site]
 
 
 def is_fresh(state: State, job: Job) -> bool:
@@ -89,10 +106,12 @@ def worse_than_waiting(state: State, job: Job, wanted_back: Counter[Site]) -> li
     own = costs.site_overhead(job, home) + home.on_demand * slack_share
     if costs.is_dear(job, state.timing):  # going elsewhere would tie its copy to one link, so a small gain is none
         own *= DEAR_GAIN
+    relieving = second_sites(job) if storage_delay_s(home) else []
     return [
         site
         for site in job.per_node
         if site is not home
+        and site not in relieving
         and (
             (held_at and site not in held_at)
             or site.free_slots - wanted_back[site] < job.slots

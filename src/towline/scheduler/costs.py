@@ -17,6 +17,7 @@ MOST_CROSSINGS = 16  # the most times that one exchange is taken to cross betwee
 SLOWEST_LINK_BYTES_S = 1e7
 STORING_SLOWS_BY = 0.1  # hashing and sending an image takes cores from the ranks
 LATENCY_S = 0.25  # the fixed time of a store or a copy, however small
+PASSES_PER_MOVE = 3  # of the storage: the write, the copy and the restore
 SPARE_LIFE = 0.01  # this share of a pilot's life is set aside for a change of leader
 SPARE_NOTICE = 0.15  # and this share of a notice
 LEAST_SPARE_S = 5.0  # or so long, unless pilots live for only a few minutes

@@ -56,6 +56,7 @@ class Demand:
         self._state = state
         self.needs = {site: Need(_sick_slots(site)) for site in state.sites.values()}
         self._waits_s = {site: expected_wait_s(state, site) for site in self.needs}
+        self._storage_delays_s = {site: aiming.storage_delay_s(site) for site in self.needs}
         self._sites = sorted((site for site in self.needs if site.open), key=self._waits_s.__getitem__)
         self._homeless: set[tuple[object, ...]] = set()
         self._measured: set[tuple[object, ...]] = set()
@@ -179,6 +180,8 @@ class Demand:
         holders, link_s = aiming.holders(job), 0.0
         if job.stay.site and site is not job.stay.site:  # it would tie its copy to one link, or need a second pass
             link_s = costs.copy_s(job, job.stay.site) * (2 if holders and site not in holders else 1)
+        if job.stay.site and self._storage_delays_s[job.stay.site] and (second := aiming.second_sites(job)):
+            link_s = self._storage_delays_s[site] + (0.0 if site in second else 2 * link_s)
         return (0.0 if covered else self._waits_s[site]) + link_s + 0.25 * run_s * self._overhead(job, site)
 
     def _overhead(self, job: Job, site: Site) -> float:

@@ -15,7 +15,6 @@ from towline.scheduler.sites import SHORT_S, Pilot, Site
 from towline.scheduler.state import State
 from towline.scheduler.transfers import routes
 from towline.scheduler.transfers.copies import Copies
-from towline.scheduler.transfers.rates import PASSES_PER_MOVE
 
 LINK_USE = 0.9  # of an uplink, for planned departures, less the share that all moves take of all uplinks
 LEAST_LINK_USE = 0.4
@@ -155,10 +154,10 @@ class Departures:
             return False
         ahead = [other for other in state.departing if other in site.jobs and not runs_on(state, other)]
         writes = (other.cuts.writing and site.storage.writes.get(other.cuts.writing) for other in ahead)
-        is_long = job.write_bytes > BUSY_WITH_RESTORES_S * site.storage.bytes_s / PASSES_PER_MOVE
+        is_long = job.write_bytes > BUSY_WITH_RESTORES_S * site.storage.bytes_s / costs.PASSES_PER_MOVE
         if ahead and (is_long or not all(write and write.is_served for write in writes)):
             return False
-        if not ahead and 2 * PASSES_PER_MOVE * job.write_bytes / site.storage.bytes_s > costs.copy_s(job, site):
+        if not ahead and 2 * costs.PASSES_PER_MOVE * job.write_bytes / site.storage.bytes_s > costs.copy_s(job, site):
             return True  # the write takes much of a copy's time, so one job is kept ready, or the link would idle
         targets = routes.choose_targets(state, job, sources, periodic=False)
         return self._copies.is_free(job, sources, targets, max(costs.store_s(job, gang.sites), SHORT_S))
@@ -205,7 +204,7 @@ def _spare_bytes_s(state: State) -> dict[Site, float]:
     """The rate at which planned departures can leave each site. Its copies also wait for others' at their targets."""
     sites = state.sites.values()
     most_bytes_s = {
-        site: min(costs.outflow_bytes_s(site), site.storage.bytes_s / PASSES_PER_MOVE / STORAGE_USE) for site in sites
+        site: min(costs.outflow_bytes_s(site), site.storage.bytes_s / costs.PASSES_PER_MOVE / STORAGE_USE) for site in sites
     }
     planned_bytes_s = sum(site.storage.round_s * site.storage.bytes_s / site.life_s for site in sites)
     load = (planned_bytes_s + sum(site.unplanned_bytes_s for site in sites)) / sum(most_bytes_s.values())
@@ -213,7 +212,7 @@ def _spare_bytes_s(state: State) -> dict[Site, float]:
     spare_bytes_s = {}
     for site, most in most_bytes_s.items():
         # Where storage is the limit, departures that piled up would starve the restores, so they begin earlier.
-        is_storage_bound = PASSES_PER_MOVE * costs.outflow_bytes_s(site) > site.storage.bytes_s
+        is_storage_bound = costs.PASSES_PER_MOVE * costs.outflow_bytes_s(site) > site.storage.bytes_s
         use = least_use if is_storage_bound else max(LINK_USE - load, least_use)
         # Where each move takes the link for long, a shorter stay costs more than a queue of copies does.
         if not is_storage_bound and all(costs.is_dear(job, state.timing) for job in site.jobs):

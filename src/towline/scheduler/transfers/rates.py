@@ -14,7 +14,6 @@ from towline.scheduler.sites import GUESSED_BYTES_S, Link, Site, Transfer
 from towline.scheduler.state import State
 
 INBOUND_MEMORY_S = 7200.0
-PASSES_PER_MOVE = 3  # of the storage: the write, the copy and the restore
 FRESH_S = 3.0  # an older report of a transfer's rate is not added to the others
 UNSEEN_BYTES = 12 << 20  # of a copy may be on their way, since a fetch is counted when it ends
 MEMORIES_PER_TRANSFER = 4  # an estimate follows a change within this part of the time that one transfer takes
@@ -161,7 +160,7 @@ def review(state: State) -> None:
         site.unplanned_bytes_s = size_bytes * site.job_pilots / max(len(site.jobs), 1) * site.losses.per_s
         storage.round_s = size_bytes / storage.bytes_s
         storage.inbound_bytes *= math.exp(-state.tick_s / INBOUND_MEMORY_S)
-        own_bytes_s = PASSES_PER_MOVE * (site.unplanned_bytes_s + size_bytes / site.life_s)
+        own_bytes_s = costs.PASSES_PER_MOVE * (site.unplanned_bytes_s + size_bytes / site.life_s)
         storage.busy_share = (own_bytes_s + storage.inbound_bytes / INBOUND_MEMORY_S) / storage.bytes_s
         for bandwidth in storage.bandwidth, site.outflow, *(link.bandwidth for link in site.links.values()):
             if state.now_s - bandwidth.limited_s > state.timing.patience_s:
