@@ -136,6 +136,25 @@ def test_a_link_is_not_taken_for_slow_before_a_copys_first_chunks_can_have_arriv
     assert link.bytes_s == 6e6
 
 
+def is_in_reach(name, reachable):
+    storage = events.StorageChanged(site=name, writable=reachable, is_readable=reachable)
+    return events.SiteChanged(site=name, reachable=reachable), storage
+
+
+def test_a_link_is_not_taken_for_slow_because_its_site_was_cut_off():
+    scene = Scene("1234")
+    scene.run(500)
+    first, *_ = only(CopyCut, scene.lose("1"))
+    scene.copy_at(first, GB, 4)
+    sites = scene.scheduler.state.sites
+    link = sites["a"].links[sites[first.copy_to[1]]]
+    scene.copy_at(first, 1, 2, 9.99 * GB)
+    assert link.bytes_s < GB / 4
+    scene.run(10, *is_in_reach("a", False))
+    scene.lose("234")
+    assert sorted(copy.copy_to[1] for copy in only(CopyCut, scene.run(1, *is_in_reach("a", True)))) == list("bbcc")
+
+
 def test_an_estimate_falls_as_fast_as_it_rises_but_only_if_nothing_else_holds_the_transfers_back():
     def after(factor, is_limit):
         bandwidth = Bandwidth()

@@ -12,7 +12,7 @@ from towline.scheduler.instructions import CancelCopy, CopyCut, Reorder
 from towline.scheduler.jobs import Cut, Job
 from towline.scheduler.sites import SHORT_S, Link, Site, Transfer
 from towline.scheduler.state import State
-from towline.scheduler.transfers import order, routes
+from towline.scheduler.transfers import order, rates, routes
 
 UNCOPIED_SHARE = 0.125  # of a job's run time, at most, that may be saved at one site only
 LOSSES_PER_COPY = 0.35  # a job is copied again after so many losses of its pilots are to be expected
@@ -121,6 +121,8 @@ class Copies:
 
     def avoid(self, site: Site) -> None:
         """Cancels the copies that need a failed site, since they would only hold up the site at their other end."""
+        if not site.gives_cuts:
+            rates.forget_outage(self._state, site)
         is_poor_target = not (site.storage.writable and site.is_heard)
         for cut, job in list(self._under_way.items()):
             needs_it = any(

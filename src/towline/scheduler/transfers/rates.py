@@ -120,6 +120,14 @@ def follow_progress(state: State) -> None:
     believe_links(state)
 
 
+def forget_outage(state: State, site: Site) -> None:
+    """Its copies stood still before it was seen to be out of reach. A link that seemed slow would be left unused."""
+    for link in (link for link in (*site.links.values(), *site.links_in) if link.copies):
+        link.bandwidth.recover(1.0)
+        link.source.outflow.recover(1.0)
+    believe_links(state)
+
+
 def believe_storage(state: State) -> None:
     """Storage that has seen little use is taken to be as good as the best, so that it is put to the test."""
     learning = [site.storage for site in state.sites.values() if not site.config.storage_bytes_s]
