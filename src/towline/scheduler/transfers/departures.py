@@ -204,7 +204,8 @@ def _spare_bytes_s(state: State) -> dict[Site, float]:
     """The rate at which planned departures can leave each site. Its copies also wait for others' at their targets."""
     sites = state.sites.values()
     most_bytes_s = {
-        site: min(costs.outflow_bytes_s(site), site.storage.bytes_s / costs.PASSES_PER_MOVE / STORAGE_USE) for site in sites
+        site: min(costs.outflow_bytes_s(site), site.storage.bytes_s / costs.PASSES_PER_MOVE / STORAGE_USE)
+        for site in sites
     }
     planned_bytes_s = sum(site.storage.round_s * site.storage.bytes_s / site.life_s for site in sites)
     load = (planned_bytes_s + sum(site.unplanned_bytes_s for site in sites)) / sum(most_bytes_s.values())
