@@ -158,7 +158,8 @@ def main():
         if kind == "planned":
             allowed_s = 1.1 * transfer_s + 0.2 + 8 * args.rtt_ms / 1000
         print(f"{kind}: still for {still_s:.2f} s; transfer {transfer_s:.2f} s, target {allowed_s:.2f} s", end="")
-        print(f"; half the disk takes {disk_mb_s:.0f} MB/s", flush=True)
+        print(f"; half the disk takes {disk_mb_s:.0f} MB/s")
+        print(f"  {still_s / transfer_s:.2f} times the transfer", flush=True)
 
 
 if __name__ == "__main__":
