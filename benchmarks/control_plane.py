@@ -1,6 +1,6 @@
 """The control plane at full scale, with stub ranks: 8 sites, 2,400 proxies, 153,600 ranks, 50 users, and etcd.
 
-.venv/bin/python benchmarks/control_plane.py [--steady-s 45] [--sqlite] [--keep DIR]
+.venv/bin/python -m benchmarks.control_plane [--steady-s 45] [--sqlite] [--keep DIR]
 
 3,300 members of 512 ranks are submitted while the queues grant nothing. Then all slots are granted at once, and 300
 members run and checkpoint. Meanwhile each user asks for the status of all their jobs once a second, and waits for

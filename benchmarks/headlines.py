@@ -116,7 +116,7 @@ BENCHMARKS = {
     ),
     "gangs": benchmark(
         STUB,
-        "benchmarks/control_plane.py --steady-s 5",
+        "-m benchmarks.control_plane --steady-s 5",
         Figure("300 gangs start on 2,400 nodes: s", "300 gangs ran VALUE s", 30),
         Figure("A new leader answers at that load: s", "a new leader answered VALUE s", 5),
         Figure("Jobs that its coming restarts", r"VALUE of \d+ jobs had restarted", 0, 0),

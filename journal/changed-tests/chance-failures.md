@@ -17,7 +17,7 @@ These two failed in a CI run of `1f2d0dd5`. In both the product was right.
 | `site/test_slurm.py`, the wall limit | Slurm gives the time left in whole seconds. A pilot that was up within Slurm's first second showed 420.5 s for a limit of 420. | It compares whole minutes, and holds the job until the queue has been asked. The site's own limit is 60. |
 | `end_to_end/test_job_graphs.py` | The user's edit came before a job's listing, and the job rightly failed, in words that the test did not know. | It knows each wording of a missed file, and still requires a rival for that very file. Both sides of each race were forced with sleeps. |
 
-These changed after the runs with stalls. Only their author has read them.
+These changed after the runs with stalls. Their verdicts are in the second readings since [`1f2d0dd5`](second-reading-since-1f2d0dd5.md) and [`18528a26`](second-reading-since-18528a26.md).
 
 | Test | Change |
 |---|---|

@@ -36,7 +36,7 @@ Changes in other folders, which the lists beside this one name, were not read. N
 | `promises/test_broken_builds.py`, and imports elsewhere | Files have moved. |
 
 The reader itself changed `coordinator/test_storage_upkeep.py`, the test of making room, to stop the server that holds most of the newest checkpoint. Server 0 held none of it.
-Its assertions are the same. That change has had no second reader.
+Its assertions are the same. [Another model](second-reading-since-18528a26.md) has read that change.
 
 ## The last changes
 
