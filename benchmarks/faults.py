@@ -6,7 +6,7 @@ import shutil
 from collections import Counter, defaultdict
 from pathlib import Path
 
-from tests.promises import campaign
+from tests.promises import campaign, crowded
 from tests.promises.checker import judge
 from tests.promises.record import Record
 
@@ -19,6 +19,9 @@ _PLAYS = {
     "coupled": campaign.coupled_faults,
     "drifting": campaign.drifting_faults,
     "delivering": campaign.delivering_faults,
+    "crowded": crowded.crowded_faults,
+    "lossy": crowded.lossy_faults,
+    "bucket": crowded.bucket_faults,
 }
 
 

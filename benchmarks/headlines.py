@@ -16,6 +16,8 @@ from collections import defaultdict
 from dataclasses import dataclass
 from pathlib import Path
 
+import psutil
+
 TOP = Path(__file__).parents[1]
 REAL, STUB, SIMULATED = "Real processes", "Stub ranks", "Simulated"
 
@@ -166,14 +168,15 @@ def main() -> int:
     runs, failed = defaultdict(list), dict.fromkeys(names, 0)
     for number in range(1, args.runs + 1):
         for name in (name for name in names if number == 1 or BENCHMARKS[name].tier != SIMULATED):
-            began_s = time.monotonic()
+            began_s, stolen_s = time.monotonic(), psutil.cpu_times().steal
             try:
                 runs[name].append(measure(name, args.logs and args.logs / f"{name}-{number}.txt"))
                 outcome = ", ".join(f"{value:g}" for value, _ in runs[name][-1])
             except ValueError as error:
                 failed[name] += 1
                 outcome = f"failed, since {error}"
-            print(f"{name}, run {number}, {time.monotonic() - began_s:.0f} s: {outcome}", file=sys.stderr, flush=True)
+            took_s, stolen_s = time.monotonic() - began_s, psutil.cpu_times().steal - stolen_s
+            print(f"{name} {number} ({took_s:.0f} s, {stolen_s:.0f} stolen): {outcome}", file=sys.stderr, flush=True)
     print("| Figure | Tier | Runs | Limit | Target |\n|---|---|---|---|---|")
     for name in names:
         for index, figure in enumerate(BENCHMARKS[name].figures):

@@ -74,7 +74,7 @@ class Stage:
 
 
 @contextlib.contextmanager
-def staged(directory, shapes, lab_trace=None, **options):
+def staged(directory, shapes, lab_trace=None, look=look_at_disks, **options):
     """`options` are the lab's. By default it has three coordinators over etcd, and standby agents."""
     recorder = Recorder(directory)
     workload = Workload(recorder)
@@ -84,7 +84,7 @@ def staged(directory, shapes, lab_trace=None, **options):
     recorder.add("timing", patience_s=options["timing"].patience_s)
     with (
         running_lab(directory / "lab", lab_trace or three_sites(), **options) as lab,
-        contextlib.closing(Users(lab.home, recorder, workload, lambda: look_at_disks(lab.home))) as users,
+        contextlib.closing(Users(lab.home, recorder, workload, lambda: look(lab.home))) as users,
     ):
         stage = Stage(lab, recorder, workload, users)
         users.start(stage.count_heads)
