@@ -21,6 +21,8 @@
 - **The dead node's ranks are reported gone only with the loss.** Otherwise the coordinator would judge the incarnation before it knew that anything had disturbed it, and a script that saw its step fail would have used a retry.
 - **A lost node still counts against `node_limit`,** since a node whose proxy has died is still held. So a site at its limit cannot ask for a replacement, and the main job's pilots hold one gang each. Such a pilot is released once it is
   idle, which is what happened before. If a waiting job needs every node that the site allows, that comes before placement, or narrower jobs would keep the pilot busy until its wall limit.
+- **A node that never joins is a lost node too.** It has no address, so it gets one that nothing can listen on. The pilot waits for it as long as it did before it was given up, unless Slurm has named every absent node as failed.
+  A shorter grace would cost a gang that needs every node a whole wait in the queue, whenever one proxy was merely slow.
 
 ## Shown
 
@@ -29,7 +31,7 @@ The deterministic simulation has gangs of one and two nodes, whose node dies, lo
 
 ## Not built
 
-- A pilot still starts only once all its proxies have joined, and is given up if one fails at birth, or exits with an error in Slurm's first five minutes of it. No pilot asks for a spare node.
-- An agent that has lost its disk cannot tell a lost node from one that has yet to join, so that pilot is given up.
+- No pilot asks for a spare node, so one that holds a single gang is of no use to it without a node. A spare would idle in every other pilot, and the main job's sites are already at their limits.
+- A pilot is given up if a proxy that has joined dies before the last one joins, or if an agent that has lost its disk meets it with a node lost.
 - While one node is silent, the pilot's other nodes take no new job. That lasts for up to `patience_s`.
 - PBS ends a job with any of its nodes unless it is told to tolerate that. There was no real PBS to try it on.

@@ -20,3 +20,8 @@ We considered letting the agent apply the queue's limits by itself. The coordina
 
 etcd: the newest builds to be had were Debian's. All 24 tests of the replicas passed on 3.5.30, and a test upgrades a running cluster
 from 3.4.23 to 3.5.16. The flag that 3.6 renames is chosen by version, from the release notes alone.
+
+## Slurm's limit on calls
+
+Since 23.02 a centre can limit each user's calls, and one report has 4 a minute, where an agent in doubt polls 16 times. The agent reads `SlurmctldParameters` once an hour, and polls at half of the refill rate at most.
+Submissions and cancellations are not paced, since they come in bursts that the bucket is meant for. The only real Slurm at hand is 22.05, so this has met only a made-up answer of `scontrol`.

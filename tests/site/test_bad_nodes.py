@@ -19,6 +19,10 @@ async def test_the_users_exclusions_stay_and_a_pilot_that_needs_the_node_gets_it
             return shell.Finished("squeue", 0, f"{site.queue_name('p')}|RUNNING|3|9:00|None\n", "")
         if command == ["scontrol", "show", "hostnames", "n[0,2]"]:
             return shell.Finished("scontrol", 0, "n0\nn2\n", "")
+        if command[:3] == ["scontrol", "show", "hostnames"]:
+            return shell.Finished("scontrol", 0, command[3], "")
+        if command == ["scontrol", "show", "config"]:
+            return shell.Finished("scontrol", 0, "SlurmctldParameters = rl_enable,rl_refill_period=30\n", "")
         exclusions.append([word for word in command if word.startswith("--exclude")][-1])
         if "--nodes=4" in command and "n0" in exclusions[-1]:
             return shell.Finished("sbatch", 1, "", "sbatch: error: Requested node configuration is not available")
@@ -29,6 +33,9 @@ async def test_the_users_exclusions_stay_and_a_pilot_that_needs_the_node_gets_it
     files.prepare()
     files.log("p").write_text("srun: error: n3: task 2: Terminated\n")
     assert (await provider.poll())[0].state == "running"
+    assert provider.least_poll_gap_s == 30
+    files.log("p").write_text("srun: error: n0: task 0: Exited with exit code 1\n")
+    assert [(each.state, each.failed_hosts) for each in await provider.poll()] == [("running", ["n0"])]
     files.log("p").write_text("towline: read-only\nsrun: error: n[0,2]: tasks 0-1: Exited with exit code 1\n")
     for _ in range(2):
         [listed] = await provider.poll()
@@ -54,3 +61,21 @@ def test_a_job_gets_the_sound_nodes_beside_slurms_first_choice(directory):  # no
             assert list(client.sites()[0].sick_nodes) == ["n0"]
             (status,) = client.wait(ids, 200)
             assert (status.state, b"".join(client.logs(status.id))) == ("completed", expected)
+
+
+@needs_slurm
+def test_a_pilot_starts_without_the_node_on_which_its_proxy_cannot(directory):  # noqa: F811
+    with slurm_clusters(directory, ["east"], nodes=3) as clusters:
+        (directory / "disks").mkdir()
+        (directory / "disks" / "n2").touch()
+        config = clusters["east"].site_config()
+        config.node_path, config.max_pilots = f"{directory}/disks/$SLURMD_NODENAME", 1
+        with Client(deploy(directory / "home", clusters, {"east": config}).path) as client:
+            job, expected = halo_job(directory / "input", ranks=2, run_s=1, hold=(hold := directory / "gate/hold"))
+            job.array = "1-3"
+            ids = client.submit(job)
+            wait_until(lambda: any("has lost 1 of its 3" in each.reason for each in client.pilots()), 120, "the start")
+            wait_until(lambda: "n2" in client.sites()[0].sick_nodes, 120, "the node's name")
+            hold.unlink()
+            for status in client.wait(ids, 200):
+                assert (status.state, b"".join(client.logs(status.id))) == ("completed", expected)

@@ -3,14 +3,14 @@
 import pytest
 
 from tests.simulation.users import User, Wish
-from tests.support.agent_rig import RUN, TIMING, Rig
+from tests.support.agent_rig import POLL_S, RUN, TIMING, Rig
 from tests.support.scene import Scene
 from towline.protocol import api
 from towline.protocol.base import Incarnation
 from towline.protocol.orders import Broken, Gone, Stop
 from towline.protocol.pilot import RELEASED, Checked, Release, Warned
-from towline.protocol.providers import LabConfig
-from towline.protocol.site import Ailment
+from towline.protocol.providers import LabConfig, Listed
+from towline.protocol.site import Ailment, RequestPilot
 
 OTHER = Incarnation("2", 1)
 SETTLED_S = 2 * TIMING.proxy_renewal_s
@@ -102,6 +102,58 @@ def test_a_pilot_loses_its_nodes_one_by_one_and_ends_with_the_last():
     assert rig.pilots["p"].end == "lost"
 
 
+def pilot_with_absent_nodes(nodes, absent):
+    rig = Rig()
+    rig.order(RequestPilot(id="p", nodes=nodes, wall_s=None))
+    rig.queue["p"] = Listed(id="p", state="running", nodes=nodes)
+    for node in range(nodes):
+        if node not in absent:
+            rig.join(("p", node))
+    return rig
+
+
+def test_a_pilot_waits_for_a_slow_proxy_and_then_goes_on_without_it_for_good():
+    rig = pilot_with_absent_nodes(3, [1])
+    rig.advance(TIMING.slow_start_s - 1)
+    assert rig.pilots["p"].state == "queued"
+    rig.advance(TIMING.lease_s)
+    assert lost(rig) == [1] and rig.join(("p", 1)).code == RELEASED
+    rig.beating.remove(("p", 1))
+    nodes = rig.pilots["p"].nodes
+    rig.start()
+    for node in (0, 2):
+        rig.join(("p", node))
+    rig.connect()
+    rig.advance(2 * TIMING.patience_s)
+    assert rig.pilots["p"].nodes == nodes and not rig.cancelled
+
+
+def test_it_goes_on_at_once_when_the_queue_has_named_every_absent_node_as_failed():
+    rig = pilot_with_absent_nodes(5, [0, 3])
+    rig.queue["p"] = Listed(id="p", state="running", nodes=5, failed_hosts=["n0"])
+    rig.advance(2 * POLL_S)
+    assert rig.pilots["p"].state == "queued"
+    rig.join(("p", 3))
+    rig.advance(TIMING.proxy_renewal_s)
+    assert lost(rig) == [0] and rig.pilots["p"].failed_hosts == ["n0"]
+
+
+def test_a_pilot_with_only_half_of_its_proxies_is_given_up():
+    rig = pilot_with_absent_nodes(4, [1, 2])
+    rig.advance(TIMING.slow_start_s + TIMING.lease_s)
+    assert rig.pilots["p"].end == "lost" and rig.cancelled == ["p"]
+
+
+def test_no_doubt_makes_an_agent_poll_more_often_than_its_centre_allows():
+    rig = pilot_with_two_jobs()
+    rig.least_poll_gap_s = 40
+    rig.advance(POLL_S)
+    rig.beating.clear()
+    before = rig.polls
+    rig.advance(80)
+    assert rig.polls - before == 2
+
+
 def scene_on_one_pilot(nodes, *ranks, steps=400):
     """The site has no room for another node. Returns it, with the jobs and the pilot's allocation."""
     provider = LabConfig(address="", poll_s=1)
@@ -145,3 +197,15 @@ def test_a_job_that_needs_every_node_gets_a_new_pilot_before_narrower_jobs_take_
     scene.until(lambda: allocation.state == "ended", step_s=0.5)
     assert not any(scene.record(job).incarnations for job in narrow)
     assert finish(scene, [wide, *narrow])[0] == 2
+
+
+@pytest.mark.parametrize(("ranks", "pilots"), [((2, 2, 2), 1), ((6,), 2)])
+def test_jobs_use_a_pilot_that_has_started_short_or_get_a_whole_one_if_they_need_it(ranks, pilots):
+    provider = LabConfig(address="", poll_s=1)
+    scene = Scene("ab", "b", provider=provider, node_limit=3, max_nodes_per_pilot=3, max_pilots=1)
+    scene.users.append(user := User(scene, "user0", [Wish(each, 50) for each in ranks]))
+    queue = scene.queues["b"]
+    scene.until(lambda: queue.running, step_s=0.0005)
+    queue.running[0].nodes[1].die()
+    scene.until(lambda: len(user.jobs) == len(ranks))
+    assert finish(scene, user.jobs) == [1] * len(ranks) and len(queue.nodes) == 3 * pilots

@@ -37,7 +37,7 @@ class Rig:
         self.longest_lease_s = TIMING.lease_s
         self.queue = {}
         self.queue_down = self.queue_hides = self.submit_times_out = self.disk_full = False
-        self.refusal = None
+        self.refusal, self.least_poll_gap_s = None, 0.0
         self.submitted, self.cancelled, self.polls = [], [], 0
         self.firewalled = set()  # the nodes to which no lifeline can be tied
         self.leased, self.renews, self.unbroken_only = [], True, False
@@ -97,7 +97,8 @@ class Rig:
             case ev.Poll():
                 self.polls += 1
                 listing = [] if self.queue_hides else list(self.queue.values())
-                return ev.PollResult([], "down") if self.queue_down else ev.PollResult(listing)
+                answer = ev.PollResult(listing, least_gap_s=self.least_poll_gap_s)
+                return ev.PollResult([], "down") if self.queue_down else answer
             case ev.Cancel(pilot) if not self.queue_down:
                 self.cancelled.append(pilot)
                 self.queue.pop(pilot, None)

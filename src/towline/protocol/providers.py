@@ -109,5 +109,5 @@ class Listed(Record):
     most_nodes: int | None = None  # with `refused`: a request for no more than these may start
     least_nodes: int | None = None  # or one for at least these
     is_held: bool = False  # with `queued`: it waits until a person releases it
-    failed_hosts: list[str] = []  # with `lost`: the nodes on which its proxy failed at birth
+    failed_hosts: list[str] = []  # with `lost` or `running`: the nodes on which its proxy failed at birth
     detail: str = ""

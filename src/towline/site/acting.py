@@ -274,6 +274,7 @@ class ActingAgent:
                 )
         except Exception as error:
             result = ev.PollResult([], _describe(error))
+        result.least_gap_s = getattr(self._provider, "least_poll_gap_s", 0.0)
         self._handle(result)
 
     async def _cancel(self, pilot: str) -> None:

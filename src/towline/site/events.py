@@ -84,6 +84,7 @@ class PollResult:
     error: str | None = None
     # The provider has looked at the processes themselves, so a pilot that it leaves out is gone.
     is_certain: bool = False
+    least_gap_s: float = 0.0  # between polls, if the queue limits its users' calls
 
 
 @dataclass

@@ -1,6 +1,7 @@
 """The site's pilots, judged from three witnesses: their proxies, the queue, and lifelines to their nodes.
 
-- A pilot runs once all its proxies have joined, whatever the queue says or fails to say.
+- A pilot runs once all its proxies have joined, whatever the queue says or fails to say. If most have, it goes on
+  without the rest once the queue says that those have failed, or they are overdue. They count as lost nodes.
 - While heartbeats flow, only the queue's explicit word ends it, and not before a kill that it was warned of.
 - A silent pilot ends as soon as anything explains the silence, and after `patience_s` if nothing does.
   The coordinator hears of the silence sooner, and moves the jobs that have less to lose than to wait.
@@ -15,7 +16,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from towline.protocol.base import PilotId, Refusal
+from towline.protocol.base import Endpoint, PilotId, Refusal
 from towline.protocol.causes import PilotEnd
 from towline.protocol.deployment import SiteConfig, Timing
 from towline.protocol.pilot import RELEASED, Join, Release
@@ -90,6 +91,27 @@ class Pilots:
         if pilot.state == "queued" and pilot.whole:
             pilot.state, pilot.since_s, pilot.detail = "running", now_s, ""
             self._on_change(pilot)
+
+    def _start_short_if_due(self, pilot: Pilot, now_s: float) -> None:
+        """For one that is queued. A proxy that is only slow is waited for, since a gang may need every node."""
+        absent = [index for index in range(pilot.request.nodes) if index not in pilot.nodes]
+        failed_hosts = pilot.listed.failed_hosts if pilot.listed else []
+        is_due = len(failed_hosts) >= len(absent) or self._is_slow_to_start(pilot, now_s)
+        is_sound = not self._in_doubt(pilot, now_s) and self._likely_end(pilot, now_s) == "lost"
+        if not (0 < 2 * len(absent) < pilot.request.nodes and is_due and is_sound and self.is_trusted):
+            return
+        other = next(iter(pilot.nodes.values())).info
+        for index in absent:
+            nowhere = Endpoint(other.endpoint.site, f"unix:/dev/null/{pilot.id}/{index}")
+            info = replace(other, endpoint=nowhere, slots=0, fast_address=None, host_name="", ailment=None)
+            pilot.nodes[index] = Node("", info, now_s)
+        pilot.state, pilot.since_s, pilot.failed_hosts = "running", now_s, failed_hosts
+        pilot.detail = pilot.listed.detail if pilot.listed and failed_hosts else "a proxy has never reached the agent"
+        self._on_change(pilot)
+
+    def _is_slow_to_start(self, pilot: Pilot, now_s: float) -> bool:
+        limit_s = self._timing.slow_start_s + (pilot.listed.setup_s if pilot.listed else 0.0)
+        return pilot.starting_at_s is not None and now_s - pilot.starting_at_s > limit_s
 
     def accept_if_widest(self, pilot: Pilot, site: SiteConfig, now_s: float) -> None:
         """For one that only its proxies have told of. It must be new, since its deadline is only a guess."""
@@ -179,6 +201,8 @@ class Pilots:
 
     def _judge(self, pilot: Pilot, now_s: float) -> None:
         timing = self._timing
+        if pilot.state == "queued" and pilot.nodes and not (pilot.listed and pilot.listed.state == "ended"):
+            self._start_short_if_due(pilot, now_s)
         for index, node in pilot.kept_nodes.items() if self.is_trusted else ():
             if (silence_s := now_s - node.heard_at_s) > max(timing.patience_s, timing.quiet_proxy_s):
                 node.fail(f"the proxy of node {index} has been silent for {silence_s:.0f} s", node.heard_at_s)
@@ -186,7 +210,6 @@ class Pilots:
         quiet = not pilot.nodes or pilot.silence_s(now_s) > timing.quiet_proxy_s
         in_grace = pilot.kill_at_s is not None and now_s < pilot.kill_at_s and bool(pilot.links)
         ends_at_s = pilot.deadline_s if pilot.kill_at_s is None else pilot.kill_at_s
-        setup_s = pilot.listed.setup_s if pilot.listed else 0.0
         if pilot.listed and pilot.listed.state == "ended" and not in_grace:
             detail = pilot.listed.detail or "the queue says that it has ended"
         elif pilot.misses >= 2 and quiet and (pilot.listed or pilot.nodes):
@@ -198,12 +221,7 @@ class Pilots:
             suspects = [pilot.nodes[index] for index in self._in_doubt(pilot, now_s)]
             is_few = len(suspects) <= max(1, len(pilot.nodes) // 2) and not any(node.dead for node in failed)
             pilot.blame(suspects if is_few else [])
-        elif (
-            self.is_trusted
-            and pilot.state == "queued"
-            and pilot.starting_at_s is not None
-            and now_s - pilot.starting_at_s > timing.slow_start_s + setup_s
-        ):
+        elif self.is_trusted and pilot.state == "queued" and self._is_slow_to_start(pilot, now_s):
             detail = (
                 f"it started, but only {len(pilot.nodes)} of its proxies reached the agent."
                 " The others may have no route to it, or run another release of Towline"

@@ -2,7 +2,7 @@
 
 - One poll covers all pilots, and none is submitted before a poll has shown what is there already.
 - A batch queue is polled less and less often while its listing stays the same, as centres ask. A pilot that starts, is
-  warned or falls silent tells the agent itself.
+  warned or falls silent tells the agent itself. No doubt makes it poll more often than the centre allows.
 - A submission that fails without a clear refusal may have been accepted. It is repeated only after two later polls
   have not found the pilot by name.
 - An accepted pilot that no poll ever shows may be hidden. It is given up only after a wait that doubles each time.
@@ -35,7 +35,7 @@ class Requests:
         self._under_way = 0
         self._polling = False
         self._polled_at_s = float("-inf")
-        self._pause_s = self._paused_until_s = 0.0
+        self._pause_s = self._paused_until_s = self._least_gap_s = 0.0
         self._hidden_wait_s = timing.patience_s
         self._poll_problem: str | None = None
         self._submit_problem: str | None = None
@@ -51,7 +51,7 @@ class Requests:
 
     def advance(self, now_s: float) -> None:
         gap_s = self._poll_s / _POLLS_SOONER if self._pilots.wants_poll else self._calm_gap_s
-        if not self._polling and now_s >= self._polled_at_s + gap_s:
+        if not self._polling and now_s >= self._polled_at_s + max(gap_s, self._least_gap_s):
             self._polling, self._polled_at_s, self._pilots.wants_poll = True, now_s, False
             self._do(Poll())
         if not self.has_polled or self._poll_problem or now_s < self._paused_until_s:
@@ -103,7 +103,7 @@ class Requests:
         self._submit_problem, self._pause_s, self._paused_until_s = None, 0.0, 0.0
 
     def polled(self, result: PollResult, now_s: float) -> None:
-        self._polling = False
+        self._polling, self._least_gap_s = False, result.least_gap_s
         self._choose_gap(result)
         if result.error is not None:
             self._poll_problem = f"the queue does not answer: {result.error}"

@@ -3,7 +3,7 @@
 By default Slurm accepts a job that can never start, and keeps it pending. One that is too long is shortened where it
 stands in the queue. Any other is reported as refused, with Slurm's reason.
 
-A pilot whose proxy fails at birth on some node is reported as lost, with the name of that node.
+The nodes on which a pilot's proxy fails at birth are reported by name. The pilot is lost unless most are left.
 """
 
 import asyncio
@@ -22,7 +22,7 @@ from towline.protocol.site import LimitsCheck
 from towline.site.providers import shell
 from towline.site.providers.base import QueueError, QueueRefusal, Site
 from towline.site.providers.slurm_groups import nodes_within_group_limits
-from towline.site.providers.slurm_limits import Limits, compare, read_limits
+from towline.site.providers.slurm_limits import Limits, compare, read_limits, seconds_per_call
 from towline.site.providers.wall_times import SHORTEST_WALL_S, SHRUNK_WALL_S, WallTimes
 
 _RUNNING = {"RUNNING", "COMPLETING", "RESIZING", "SIGNALING", "STAGE_OUT"}
@@ -55,6 +55,7 @@ _TOO_WIDE = re.compile(rf"((QOS|Assoc)?Max{_OF_SIZE}(Minutes)?Per(Job|User|Accou
 _FAILED_TASKS = re.compile(r"^srun: error: ([\w.,\[\]-]+): tasks? [\d,-]+: Exited with exit code \d+$", re.MULTILINE)
 _BIRTH_S = 300.0  # for so long after its start, a pilot's output is searched for those
 _STALE_REASON_S = 90.0  # a reason may outlast its cause until Slurm's next full pass
+_LIMIT_LASTS_S = 3600.0
 _ALLOCATION_LASTS_S = 3600.0  # other jobs end, and allocations are renewed
 # `--mem=0` grants all that Slurm counts on a node. Where it counts none, that is 1 MB.
 _LEAST_NODE_MEMORY = r"""$(scontrol --all -o show node "$SLURM_JOB_NODELIST" | tr ' ' '\n' | awk -F= '
@@ -106,7 +107,8 @@ class SlurmProvider:
         self._wall_times = WallTimes()
         self._over_limit_since_s: dict[PilotId, float] = {}
         self._shortened_at_s: dict[PilotId, float] = {}
-        self._groups_fit_at_s = -math.inf
+        self._groups_fit_at_s = self._limit_read_at_s = -math.inf
+        self.least_poll_gap_s = 0.0
         self._born_at_s: dict[PilotId, float] = {}  # when each was first seen to have started
         self._stillborn: dict[PilotId, tuple[str, list[str]]] = {}  # what happened, and on which nodes
 
@@ -234,7 +236,17 @@ export SLURM_OOM_KILL_STEP=0  # the proxy must outlive a rank that runs out of m
             id: at_s for id, at_s in self._shortened_at_s.items() if at_s > now_s() - _NEW_REASON_WITHIN_S
         }
         await self._refuse_beyond_group_limits(listing)
+        await self._learn_limit_on_calls()
         return listing
+
+    async def _learn_limit_on_calls(self) -> None:
+        """Polls take half of it at most. The rest is for submissions, and for the pilots' own `srun`."""
+        if now_s() > self._limit_read_at_s + _LIMIT_LASTS_S:
+            self._limit_read_at_s = now_s()
+            with contextlib.suppress(QueueError, OSError):
+                async with asyncio.timeout(self._config.timeout_s / 4):
+                    config = (await shell.run(["scontrol", "show", "config"], self._env)).check()
+                self.least_poll_gap_s = 2 * seconds_per_call(config)
 
     async def _refuse_beyond_group_limits(self, listing: list[Listed]) -> None:
         """Slurm gives one reason to a pilot that waits for its group's other jobs, and to one that can never fit."""
@@ -258,15 +270,19 @@ export SLURM_OOM_KILL_STEP=0  # the proxy must outlive a rank that runs out of m
         self._stillborn = {id: detail for id, detail in self._stillborn.items() if id in self._born_at_s}
         for listed in started:
             is_young = now_s() < self._born_at_s[listed.id] + _BIRTH_S and listed.end in (None, "lost")
-            if is_young and listed.id not in self._stillborn:
+            if is_young and not self._has_failed_at_birth(listed):
                 output = await asyncio.to_thread(self._files.beginning, listed.id)
                 if nodes := ",".join(_FAILED_TASKS.findall(output)):
                     hosts = (await shell.run(["scontrol", "show", "hostnames", nodes], self._env)).stdout.split()
                     detail = f"its proxy failed on {nodes}; {self._files.last_words(listed.id)}"
                     self._stillborn[listed.id] = detail, hosts
-            if listed.id in self._stillborn:
+            if self._has_failed_at_birth(listed):
                 listed.state, listed.end = "ended", "lost"
+            if listed.id in self._stillborn and listed.end in (None, "lost"):
                 listed.detail, listed.failed_hosts = self._stillborn[listed.id]
+
+    def _has_failed_at_birth(self, listed: Listed) -> bool:
+        return listed.id in self._stillborn and 2 * len(self._stillborn[listed.id][1]) >= listed.nodes
 
     async def _mend(self, listed: Listed) -> None:
         """Shortens the pilot if that is what it needs, and marks it as refused if no partition will ever take it."""

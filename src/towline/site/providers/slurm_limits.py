@@ -119,3 +119,11 @@ def compare(site: SiteConfig, provider: SlurmConfig, limits: Limits) -> LimitsCh
         text=f"the settings do not match the partition {limits.partition}",
         remedy=f"set {', '.join(remedies)}. Then `towline apply`, or by hand `export`, copy and restart each site",
     )
+
+
+def seconds_per_call(config: str) -> float:
+    """In the long run, by the limit that a centre can set for each user since 23.02. `config` is scontrol's."""
+    line = re.search(r"(?m)^SlurmctldParameters\s*= (.*)", config)
+    given = dict(each.strip().partition("=")[::2] for each in line[1].lower().split(",")) if line else {}
+    period_s, calls = (shell.parse_count(given.get(name, "")) for name in ("rl_refill_period", "rl_refill_rate"))
+    return (period_s or 1) / (calls or 2) if "rl_enable" in given else 0.0
