@@ -13,6 +13,8 @@
 
 A leg is told by the shape of the chain before its name, since legs are often named by their year. The folder is chosen for the job that was named, and may pass between the legs of its chain, so `fetch NAME:1-6`, which finds the last legs, no longer puts member 1 in `job-31`.
 
-**Not done.** `status` and the web page still know a later leg only by its name, and a chain that ends in several jobs takes a `fetch` for each.
+`status` and the web page use the same rule (`protocol/legs.py`), and show one row for a chain. They also take all of a job's namesakes for legs, since a script may queue them at once, and never a member of an array that it has submitted.
+
+**Not done.** A chain that ends in several jobs takes a `fetch` for each. One whose first leg has been removed drops out of its array's count, since nothing then ties it to the array.
 
 The tests that step through a chain leg by leg now say `--no-chain`, and are otherwise unchanged.

@@ -8,11 +8,13 @@ from msgspec.structs import replace
 from tests.simulation.world import TIMING
 from tests.support.call_statuses import called_as
 from tests.support.scene import Scene
+from towline.cli import views
 from towline.pilot.node.verdict import with_stderr
 from towline.protocol import api
 from towline.protocol.base import Refusal
-from towline.protocol.ensembles import Legs, by_submission, summarise
+from towline.protocol.ensembles import by_submission, summarise
 from towline.protocol.jobs import JobStatus
+from towline.protocol.legs import Legs
 from towline.protocol.progress import TimeSpent
 
 
@@ -168,11 +170,39 @@ def test_an_array_goes_on_for_as_long_as_its_members_later_legs_do():
     later = [
         working(4, 50, name="gyre", member=1, **called_as("1000001001")),
         working(5, 5, "paused", "outage", name="gyre", **called_as("1000002001")),
-        working(6, 50, name="plot", member=3, **called_as("1000003001")),
+        *(working(6 + n, 50, name="plot", member=3, **called_as(f"100000300{1 + n}")) for n in range(2)),
     ]
     ensemble = summarise(first, 1000, Legs(first + later))
     assert ensemble.counts == {"running": 1, "paused": 1, "completed": 1} and ensemble.ends_in_s is None
     assert ensemble.behind[0].job == "5"
+
+
+def test_a_chain_has_one_row_whatever_its_legs_are_named():
+    first = [working(n, 100, "completed", None, name="y1990", member=n, has_submitted=True) for n in (1, 2)]
+    later = [
+        working(3, 100, "completed", None, name="y1991", has_submitted=True, **called_as("1000001001")),
+        working(4, 5, name="archive", **called_as("1000001002")),
+        working(5, 50, name="y1992", **called_as("1000003001")),
+        working(6, 0, "queued", "queued", name="y1991", **called_as("1000002001")),
+    ]
+
+    def rows(**options):
+        with (console := views.console()).capture() as captured:
+            console.print(views.job_list(first + later, **options))
+        return [" ".join(line.split()[:5]) for line in captured.get().splitlines()]
+
+    assert rows()[:3] == ["ID NAME MEMBER LEG STATE", "5 y1992 1 3 running", "6 y1991 2 2 queued"]
+    assert rows()[3].startswith("4 archive running") and "Jobs 1-2" in rows()[4]
+    assert [row.split()[0] for row in rows(every_row=True)[1:7]] == list("123456")
+    assert summarise(first, 1000, Legs(first + later)).counts == {"running": 1, "queued": 1}
+
+
+def test_no_end_is_promised_once_a_next_leg_is_queued_and_an_array_that_a_job_submits_is_no_leg():
+    first = [working(n, 10, member=n, time_s=100, has_submitted=True) for n in (1, 2)]
+    array = [working(n, 0, "queued", "queued", member=n - 2, array_id="3", **called_as("1000001001")) for n in (3, 4)]
+    assert summarise(first, 1000, Legs(first + array)).ends_in_s == 90
+    queued = working(5, 0, "queued", "queued", **called_as("1000002001"))
+    assert summarise(first, 1000, Legs([*first, queued])).ends_in_s is None
 
 
 def test_a_slow_member_is_listed_but_none_that_is_only_quiet_or_waits_its_turn():

@@ -1,25 +1,30 @@
 """The page of an ensemble of 300 in a real browser, on fixed data."""
 
 import pytest
+from msgspec.structs import replace
 from selenium.webdriver import Keys
 from selenium.webdriver.common.by import By
 
 from tests.support import members
+from tests.support.call_statuses import called_as
 from tests.support.lab import wait_until
 from tests.web.test_using_the_page import page  # noqa: F401
 from towline.coordinator.state.timelines import _job_span
 from towline.protocol.api import SiteStatus
 from towline.protocol.ensembles import summarise
+from towline.protocol.legs import Legs
+from towline.protocol.queue_calls import alias_of
 from towline.protocol.timeline import LinkTraffic, PilotSpan, RunSpan, Timeline
 
 
 def timeline_of(jobs):
+    legs = Legs(jobs)
     return Timeline(
         title="ensemble",
         origin=members.SUBMITTED_AT,
         now_s=members.AGE_S,
         sites={"pool": 600},
-        jobs=[_job_span(job, members.SUBMITTED_AT) for job in jobs],
+        jobs=[_job_span(job, members.SUBMITTED_AT, legs) for job in jobs],
         pilots=[PilotSpan(id="p", site="pool", nodes=300, slots=600, start_s=0)],
         runs=[
             RunSpan(job=job.id, epoch=epoch, pilots={"p": 2}, start_s=start_s, end_s=end_s)
@@ -69,6 +74,20 @@ def test_the_filter_takes_members_and_ranges_and_a_row_has_the_error_and_counts_
         assert sorted(int(row[2]) for row in filtered(shown, text)) == list(expected), text
     (row,) = filtered(shown, "failed")
     assert row[6] == "0" and row[-1].endswith("STOP 2; rank 0 also wrote: no such grid")
+
+
+def test_a_chain_has_one_row_which_goes_by_its_first_legs_id_too(shown):
+    first, other = members.ensemble()[:2]
+    leg = replace(first, id="900", name="y1991", member=None, **called_as(alias_of(first.id, 0)))
+    shown.timeline = timeline_of([replace(first, state="completed", has_submitted=True), other, leg])
+    shown.await_refresh()
+    assert [row[:3] for row in shown.rows("jobs")] == [["900", "y1991, leg 2", "1"], [other.id, "gyre", "2"]]
+    for text, expected in {
+        f"job {first.id}-{other.id}": {"900", other.id},
+        f"job {first.id}": {"900", first.id},
+        "member 1 legs": {"900", first.id},
+    }.items():
+        assert {row[0] for row in filtered(shown, text)} == expected, text
 
 
 def test_no_cell_leaves_the_screen_or_is_clipped_at_any_width_with_a_long_name(shown):

@@ -8,8 +8,10 @@ import click
 
 from towline.cli.common import connect, harmless, job_ids, json_option, note, print_json
 from towline.client import Client
+from towline.client.chains import descendants
 from towline.protocol.base import JobId
 from towline.protocol.jobs import ENDED, JobStatus
+from towline.protocol.legs import Legs
 
 _REFRESH_S = 1.0
 
@@ -17,7 +19,7 @@ _REFRESH_S = 1.0
 @click.command()
 @click.argument("ids", nargs=-1, callback=job_ids, metavar="[ID...]")
 @click.option("-w", "--watch", is_flag=True, help="Keep it up to date until the jobs have ended.")
-@click.option("-l", "--long", "every_row", is_flag=True, help="A row for each member, however many there are.")
+@click.option("-l", "--long", "every_row", is_flag=True, help="A row for each member and leg, however many there are.")
 @json_option
 def status(ids: list[JobId], watch: bool, every_row: bool, as_json: bool) -> None:
     """Show one job, several, or all of yours."""
@@ -38,9 +40,18 @@ def _show_jobs(client: Client, jobs: list[JobStatus], named: bool, watch: bool, 
 
     from towline.cli import views
 
-    def draw() -> RenderableType:
-        return views.job_details(jobs[0]) if named and len(jobs) == 1 else views.job_list(jobs, every_row=every_row)
+    is_one = named and len(jobs) == 1
 
+    def draw() -> RenderableType:
+        return views.job_details(jobs[0]) if is_one else views.job_list(jobs, every_row=every_row)
+
+    def with_later_legs(known: list[JobStatus]) -> list[JobStatus]:
+        callers = [job.id for job in known if job.has_submitted and named and not is_one]
+        later = {job.id: job for job, _ in descendants(client, callers)}
+        legs, ids = Legs(({job.id: job for job in known} | later).values()), {job.id for job in known}
+        return known + [job for id, job in later.items() if id not in ids and legs.is_later(job)]
+
+    jobs = with_later_legs(jobs)
     if not watch:
         return views.console().print(draw())
     with Live(draw(), console=views.console(), auto_refresh=False) as live, contextlib.suppress(KeyboardInterrupt):
@@ -51,7 +62,7 @@ def _show_jobs(client: Client, jobs: list[JobStatus], named: bool, watch: bool, 
                     now = {
                         job.id: job for job in next(client.watch([job.id for job in jobs if job.state not in ENDED]))
                     }
-                    jobs = [now.get(job.id, job) for job in jobs]
+                    jobs = with_later_legs([now.get(job.id, job) for job in jobs])
                 else:
                     jobs = client.jobs()
             live.update(draw(), refresh=True)

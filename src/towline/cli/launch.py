@@ -40,13 +40,14 @@ from towline.cli.stdin import (
 )
 from towline.client import Client, Job
 from towline.client.batch_jobs import read_batch_script, slots_of
-from towline.client.chains import descendants, was_spare
+from towline.client.chains import descendants
 from towline.client.placeholders import fill
 from towline.client.session import default_home
 from towline.embedded import create_embedded, temporary_deployment
 from towline.host.home import Home
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.jobs import JobSpec, JobStatus
+from towline.protocol.legs import was_spare
 
 if TYPE_CHECKING:
     from towline.client.members import Member

@@ -16,9 +16,10 @@ from towline.cli import progress_views
 from towline.cli.common import as_ranges, harmless, placement
 from towline.cli.progress_views import span as span
 from towline.protocol.api import PilotStatus, SiteStatus
-from towline.protocol.ensembles import Legs, by_submission, summarise
+from towline.protocol.ensembles import by_submission, summarise
 from towline.protocol.jobs import ENDED, Cells, JobState, JobStatus, ProgramSize, StoryLine
 from towline.protocol.lags import lags, mean_lost_s
+from towline.protocol.legs import Legs
 from towline.protocol.networks import TCP
 from towline.protocol.reasons import in_one_line
 
@@ -68,9 +69,10 @@ def where(job: JobStatus) -> str:
 
 
 def job_list(jobs: Sequence[JobStatus], *, every_row: bool = False) -> RenderableType:
+    """Unless `every_row`, a chain has one row, which is that of the leg that it has reached."""
     legs = Legs(jobs)
-    submissions = by_submission(itertools.filterfalse(legs.is_later, jobs))
-    if every_row or len(jobs) <= _MOST_ROWS:
+    submissions = by_submission(firsts := list(itertools.filterfalse(legs.is_later, jobs)))
+    if every_row or len(firsts) <= _MOST_ROWS:
         going = [
             members
             for members in submissions
@@ -79,25 +81,26 @@ def job_list(jobs: Sequence[JobStatus], *, every_row: bool = False) -> Renderabl
         sums = (
             Group(plain(f"{_title(members)}: ") + _tally(members, legs), *_behind(members, legs)) for members in going
         )
-        return Group(_rows(jobs), *sums)
+        return Group(_rows(jobs if every_row else list(map(legs.present, firsts)), legs), *sums)
     blocks: list[RenderableType] = []
-    singles = list(filter(legs.is_later, jobs))
+    singles = list[JobStatus]()
     for members in submissions:
         if len(members) > 1:
             blocks += [_array(members, legs), Text()]
         else:
             singles += members
     if singles:
-        blocks.append(_rows(sorted(singles, key=lambda job: int(job.id))))
+        blocks.append(_rows(list(map(legs.present, singles)), legs))
     legend = Text("  ").join(Text(f"{mark} {name}", style) for name, (mark, style) in _LOOKS.items())
     return Group(*blocks, legend)
 
 
-def _rows(jobs: Sequence[JobStatus]) -> Table:
+def _rows(jobs: Sequence[JobStatus], legs: Legs) -> Table:
     headers = (
         "ID",
         "NAME",
         "MEMBER",
+        "LEG",
         "STATE",
         "RANKS",
         "AGE",
@@ -112,7 +115,8 @@ def _rows(jobs: Sequence[JobStatus]) -> Table:
         (
             job.id,
             job.name,
-            "" if job.member is None else job.member,
+            "" if (member := legs.first_of(job).member) is None else member,
+            legs.number_of(job) or "",
             state(job),
             job.ranks,
             span(job.spent.age_s) if job.spent else "",
@@ -125,8 +129,8 @@ def _rows(jobs: Sequence[JobStatus]) -> Table:
         )
         for job in jobs
     ]
-    width = console().width
-    fits = [width >= _LEAST_WIDTH.get(header, 0) for header in headers]
+    width, has_legs = console().width, any(map(legs.number_of, jobs))
+    fits = [width >= _LEAST_WIDTH.get(header, 0) and (has_legs or header != "LEG") for header in headers]
     return table([*itertools.compress(headers, fits)], [[*itertools.compress(row, fits)] for row in rows])
 
 
@@ -162,6 +166,9 @@ def _estimate(ends_in_s: float | None, lead_in: str) -> str:
 def _array(jobs: Sequence[JobStatus], legs: Legs) -> RenderableType:
     lines = [plain(_title(jobs), "bold"), Text("  ") + _tally(jobs, legs)]
     behind, jobs = _behind(jobs, legs), list(map(legs.present, jobs))
+    if any(numbers := collections.Counter(map(legs.number_of, jobs))):
+        numbers[1] += numbers.pop(0, 0)
+        lines.append(Text("  " + ", ".join(f"{count} at leg {leg}" for leg, count in sorted((+numbers).items()))))
     for start in range(0, len(jobs), _MEMBERS_PER_LINE):
         line = Text(f"  {jobs[start].id:>5}")
         for index, job in enumerate(jobs[start : start + _MEMBERS_PER_LINE]):

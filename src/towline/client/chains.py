@@ -10,7 +10,7 @@ from towline.host.tasks import batches
 from towline.protocol.api import MAX_JOBS_PER_REQUEST
 from towline.protocol.base import JobId
 from towline.protocol.jobs import ENDED, JobStatus
-from towline.protocol.stops import Withdrawn, was_not_needed
+from towline.protocol.legs import newest_tries, next_leg, was_spare
 
 
 class Descendant(NamedTuple):
@@ -28,11 +28,6 @@ def descendants(client: Client, ids: Collection[JobId]) -> list[Descendant]:
     return found
 
 
-def was_spare(job: JobStatus) -> bool:
-    """Whether a script has queued it only in case it was needed, and it was not."""
-    return isinstance(job.cause, Withdrawn) or (bool(job.alias) and was_not_needed(job.cause))
-
-
 def wait_for_chains(client: Client, ids: Sequence[JobId], timeout_s: float | None) -> list[JobStatus]:
     """As `Client.wait`, and also for all that these submit, directly or not. Those are returned too, if they count."""
     began_s, named = now_s(), client.wait(ids, timeout_s)
@@ -44,12 +39,7 @@ def wait_for_chains(client: Client, ids: Sequence[JobId], timeout_s: float | Non
         ):
             ended += client.wait(due, timeout_s and max(0.0, began_s + timeout_s - now_s()))
         later += ended
-    return named + [job for job in _newest_tries(later) if not was_spare(job)]
-
-
-def _newest_tries(jobs: Sequence[JobStatus]) -> list[JobStatus]:
-    tries = {id for job in jobs for id in job.rerun_of}
-    return [job for job in jobs if job.id not in tries]
+    return named + [job for job in newest_tries(later) if not was_spare(job)]
 
 
 class Chains:
@@ -71,9 +61,14 @@ class Chains:
     def legs_from(self, job: JobStatus) -> list[JobStatus]:
         """The job and its later legs, each of which starts from the final directory of the one before."""
         legs = [job]
-        while leg := _next_leg(legs[-1], self._submitted[legs[-1].id]):
+        while leg := next_leg(legs[-1], self._with_files(self._submitted[legs[-1].id])):
             legs.append(leg)
         return legs
+
+    @staticmethod
+    def _with_files(jobs: Sequence[JobStatus]) -> list[JobStatus]:
+        """Those that have some, or may yet."""
+        return [job for job in newest_tries(jobs) if job.snapshot or job.state not in ENDED]
 
     def legs_before(self, job: JobStatus) -> list[JobStatus]:
         had = self._client.jobs_had_by(job)[-MAX_JOBS_PER_REQUEST:] if job.submitter else []
@@ -81,15 +76,6 @@ class Chains:
         while leg := by_id.get(legs[-1].submitter):
             legs.append(leg)
         return legs[:0:-1]
-
-
-def _next_leg(job: JobStatus, submitted: Sequence[JobStatus]) -> JobStatus | None:
-    """Of several, it is the one that has gone on in turn, or else the namesake. A rerun takes its try's place."""
-    newest = [each for each in _newest_tries(submitted) if each.snapshot or each.state not in ENDED]
-    namesakes = [each for each in newest if (each.name, each.member) == (job.name, job.member)]
-    legs = [each for each in newest if each.has_submitted] or namesakes or newest
-    legs = legs if len(legs) == 1 else [each for each in legs if each in namesakes]
-    return legs[0] if len(legs) == 1 else None
 
 
 def cancel_chains(client: Client, ids: Collection[JobId]) -> None:

@@ -6,11 +6,10 @@ import itertools
 import statistics
 from collections.abc import Iterable, Sequence
 
-from msgspec.structs import replace
-
 from towline.protocol.base import JobId, Record
 from towline.protocol.jobs import ENDED, JobState, JobStatus
 from towline.protocol.lags import Lag, lags, mean_lost_s
+from towline.protocol.legs import Legs
 from towline.protocol.progress import LostTo
 
 _MOVE_S = 60.0  # a member that has run, and has been queued for less than this, is taken to be moving
@@ -33,36 +32,10 @@ def by_submission(jobs: Iterable[JobStatus]) -> list[list[JobStatus]]:
     return [list(group) for _, group in itertools.groupby(jobs, lambda job: (job.user, job.submitted_at))]
 
 
-class Legs:
-    """The later legs of arrays' members: the jobs that each has submitted under its own name and number, and so on."""
-
-    def __init__(self, jobs: Iterable[JobStatus] = ()) -> None:
-        self._lines: dict[JobId, list[JobStatus]] = {}  # by each of a line's jobs
-        for job in sorted((job for job in jobs if job.member is not None or job.alias), key=lambda job: int(job.id)):
-            line = self._lines.get(job.submitter)
-            if line and job.name == line[0].name and job.member in (None, line[0].member):
-                self._lines[job.id] = line
-                line.append(job)
-            elif job.member is not None:
-                self._lines[job.id] = [job]
-
-    def is_later(self, job: JobStatus) -> bool:
-        return self._lines.get(job.id, [job])[0].id != job.id
-
-    def present(self, member: JobStatus) -> JobStatus:
-        """The leg that the member has reached, with the work of those before it."""
-        line = self._lines.get(member.id, [member])
-        last = next((leg for leg in reversed(line) if leg.incarnations or leg.state == "failed"), member)
-        leg = next((leg for leg in line if leg.state not in ENDED), last)
-        if len(line) == 1 or not leg.spent:
-            return leg
-        return replace(leg, spent=replace(leg.spent, work_s=sum(each.spent.work_s for each in line if each.spent)))
-
-
 def summarise(members: Sequence[JobStatus], now_at: float, legs: Legs | None = None) -> Ensemble:
-    """Nothing shows how many legs are to come, so members that have gone on to another get no estimate."""
+    """Nothing shows how many legs are to come, so members that have submitted another get no estimate."""
     first, present = members[0], list(map(legs.present, members)) if legs else members
-    has_legs = any(leg.id != member.id for leg, member in zip(present, members, strict=True))
+    has_legs = legs is not None and any(map(legs.number_of, members))
     counts, held = (
         dict(collections.Counter(job.state for job in present)),
         sum(job.held and job.state == "queued" for job in present),

@@ -52,6 +52,9 @@ class JobSpan(Record, kw_only=True):
     last_output: LastOutput | None = None
     moves: int | None = None
     alias: str = ""  # the id that its submitting script was given
+    leg: int = 0  # its place in a chain, from 1
+    first_leg: JobId = ""  # of that chain
+    is_present: bool = True  # or else another leg stands for its chain
 
 
 class Outage(Record, kw_only=True):

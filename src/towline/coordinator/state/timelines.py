@@ -14,9 +14,10 @@ from towline.coordinator.state.tables import Tables
 from towline.coordinator.state.traffic import Traffic
 from towline.coordinator.state.turns import Turns, map_in_turns
 from towline.protocol.base import JobId
-from towline.protocol.ensembles import Ensemble, Legs, by_submission, summarise
+from towline.protocol.ensembles import Ensemble, by_submission, summarise
 from towline.protocol.identity import Identity
 from towline.protocol.jobs import JobStatus
+from towline.protocol.legs import Legs
 from towline.protocol.reasons import in_one_line
 from towline.protocol.timeline import JobSpan, Outage, PilotSpan, RunSpan, Timeline
 
@@ -64,7 +65,7 @@ def timeline(
         origin=origin,
         sites=sites | {pilot.site: 0 for pilot in pilots if pilot.site not in sites},
         pilots=(yield from map_in_turns(lambda pilot: _pilot_span(pilot, origin, context.unix_s), pilots, per_turn)),
-        jobs=(yield from map_in_turns(lambda job: _job_span(job, origin), jobs.values(), per_turn)),
+        jobs=(yield from map_in_turns(lambda job: _job_span(job, origin, legs), jobs.values(), per_turn)),
         runs=(yield from map_in_turns(run_span, runs, per_turn)),
         ensembles=(yield from map_in_turns(ensemble, arrays, SIZES.statuses_per_turn)),
         now_s=context.unix_s - origin,
@@ -99,7 +100,7 @@ def _size_of_array(tables: Tables, member: JobId) -> int:
     return len(submission.jobs) - len(submission.removed) if submission else 0
 
 
-def _job_span(job: JobStatus, origin: float) -> JobSpan:
+def _job_span(job: JobStatus, origin: float, legs: Legs) -> JobSpan:
     return JobSpan(
         id=job.id,
         name=job.name,
@@ -108,13 +109,16 @@ def _job_span(job: JobStatus, origin: float) -> JobSpan:
         state=job.state,
         submitted_s=job.submitted_at - origin,
         ended_s=_since(job.ended_at, origin),
-        member=job.member,
+        member=legs.first_of(job).member,
         reason=job.reason and in_one_line(job.reason),
         slowdown=job.slowdown,
         spent=job.spent,
         last_output=job.last_output,
         moves=job.moves,
         alias=job.alias,
+        leg=legs.number_of(job),
+        first_leg=legs.first_of(job).id if legs.is_later(job) else "",
+        is_present=legs.present(job).id == job.id,
     )
 
 

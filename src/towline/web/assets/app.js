@@ -134,7 +134,7 @@ function whereOrWhy(job) {
 // Each column's value for sorting, and its cell.
 const COLUMNS = {
   "Job": [job => job.index, job => jobLink(job.id)],
-  "Name": [job => job.name],
+  "Name": [job => job.name, job => job.name + (job.leg ? `, leg ${job.leg}` : "")],
   "Member": [job => job.member ?? -1, job => job.member ?? ""],
   "User": [job => job.user],
   "State": [job => job.state, job => element("span", job.state, {className: job.state})],
@@ -255,7 +255,7 @@ function show(overview) {
   jobs = new Map(timeline.jobs.map((job, index) => [job.id, {...job, index}]));
   runsByJob = groupBy(timeline.runs, run => run.job);
   put("title", timeline.title);
-  const byState = groupBy(timeline.jobs, job => job.state);
+  const byState = groupBy(timeline.jobs.filter(job => job.is_present !== false), job => job.state);
   put("tally", tally(state => byState.get(state)?.length));
   chart.show(layOut(timeline));
   placements = groupBy(chart.layout.pieces, piece => piece.span);
