@@ -3,19 +3,37 @@
 See native/fabric/transport/parcels.c. Without the file those messages travel in the pairs' streams.
 """
 
+import errno
 import mmap
 import os
 from collections.abc import Sequence
+
+import numpy as np
+import numpy.typing as npt
 
 from towline.host.layouts.fabric import COUNTER_BYTES, FILLER, PARCEL_RING_BYTES, SAVED_AS_PARCEL
 from towline.pilot.fabric.router.node_file import Ring, pack_record
 from towline.pilot.run_directory import RunPath
 
 NAME = "fabric.parcels"
+assert PARCEL_RING_BYTES == mmap.PAGESIZE
 
 
 def file_bytes(local_ranks: int) -> int:
     return local_ranks**2 * (PARCEL_RING_BYTES + COUNTER_BYTES)
+
+
+def _rings_with_pages(fd: int, count: int) -> npt.NDArray[np.intp]:
+    """A ring is one page, so all of it can be read if any of it is no hole."""
+    has_page, end = np.zeros(count, np.bool_), 0
+    try:
+        while end < count * PARCEL_RING_BYTES:
+            end = os.lseek(fd, start := os.lseek(fd, end, os.SEEK_DATA), os.SEEK_HOLE)
+            has_page[start // PARCEL_RING_BYTES : -(-end // PARCEL_RING_BYTES)] = True
+    except OSError as error:
+        if error.errno != errno.ENXIO:  # which says that only a hole is left
+            raise
+    return np.flatnonzero(has_page)
 
 
 class ParcelRings:
@@ -33,13 +51,12 @@ class ParcelRings:
         with open(self._path.open(os.O_RDONLY), "rb") as file:
             file.seek(rings_end)
             counters = memoryview(file.read()).cast("Q")
-            consumed = counters[:: COUNTER_BYTES // 8].tolist()
-            places = (pair * PARCEL_RING_BYTES + position % PARCEL_RING_BYTES for pair, position in enumerate(consumed))
-            stamps = memoryview(b"".join(os.pread(file.fileno(), 8, place) for place in places)).cast("Q")
+            pairs = _rings_with_pages(file.fileno(), count * count)
+        consumed = np.asarray(counters)[:: COUNTER_BYTES // 8][pairs]
+        rings = np.frombuffer(self._memory[:rings_end], np.uint64).reshape(-1, PARCEL_RING_BYTES // 8)
+        stamps = rings[pairs, consumed % PARCEL_RING_BYTES // 8]
         records = dict.fromkeys(self._local, b"")
-        for pair, position in enumerate(consumed):
-            if stamps[pair] != position ^ self._salt:
-                continue
+        for pair in pairs[stamps == consumed ^ np.uint64(self._salt)].tolist():
             data = self._memory[pair * PARCEL_RING_BYTES :][:PARCEL_RING_BYTES]
             for sender, parcel in Ring(data, counters[pair * COUNTER_BYTES // 8 :], self._salt).records(consume=False):
                 if sender != FILLER:

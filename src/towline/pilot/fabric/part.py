@@ -349,7 +349,7 @@ class Fabric:
             # Oldest first: a stream goes from the saved file to a ring, and from there to a socket and the network.
             saved = in_flight.saved_path(self._context.run_dir, rank)
             pieces = [saved.read_bytes() if saved.exists() else b"", held.get(rank, b""), spilled.get(rank, b"")]
-            pieces += (pack_record(*record) for ring in mailbox.from_node for record in ring.records(consume=False))
+            pieces += (pack_record(*record) for record in mailbox.unread_from_node())
             records[rank] = b"".join([*pieces, drained.get(rank, b""), parcels.get(rank, b"")])
         return in_flight.InFlight(records, self._mailboxes, self._spawn_counts)
 

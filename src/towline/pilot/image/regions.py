@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import functools
 import os
 from collections.abc import Iterator
 
@@ -36,6 +37,13 @@ def _check(result: int) -> None:
         raise OSError(-result, os.strerror(-result))
 
 
+@functools.lru_cache(maxsize=1 << 10)
+def _words_of(kind: bytes) -> tuple[bytes, bytes, int, bytes, bytes]:
+    text, _, flags = kind.rpartition(b"|")
+    region = Region.of(0, 0, 0, text)
+    return region.permissions, region.device_numbers, region.inode, region.path, flags
+
+
 class Regions:
     """By rising address. Those that differ only in their place and offset are of one kind, which is a line of text."""
 
@@ -47,8 +55,8 @@ class Regions:
 
     def __getitem__(self, index: int) -> Region:
         start, end, offset, own_bytes, *_ = self.rows[index].item()
-        text, _, flags = self.kinds[index].rpartition(b"|")
-        return Region.of(start, end, offset, text, own_bytes, flags)
+        permissions, device, inode, path, flags = _words_of(self.kinds[index])
+        return Region(start, end, permissions, offset, device, inode, path, own_bytes, flags)
 
 
 def list_pages(pid: int, stretches: Rows) -> Rows:

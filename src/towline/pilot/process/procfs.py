@@ -30,10 +30,10 @@ class Region(NamedTuple):
     flags: bytes  # two letters each, between spaces; `pk` is added for a protection key
 
     @classmethod
-    def of(cls, start: int, end: int, offset: int, text: bytes, own_bytes: int = 0, flags: bytes = b"") -> "Region":
+    def of(cls, start: int, end: int, offset: int, text: bytes) -> "Region":
         """`text` has the other words of its line in maps."""
         permissions, device, inode, *path = text.split(None, 3)
-        return cls(start, end, permissions, offset, device, int(inode), b"".join(path), own_bytes, flags)
+        return cls(start, end, permissions, offset, device, int(inode), b"".join(path), 0, b"")
 
     @property
     def size_bytes(self) -> int:

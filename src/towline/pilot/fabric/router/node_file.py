@@ -134,6 +134,14 @@ class Mailbox:
             for index in range(RINGS)
         )
         self.from_router, self.from_node = inboxes[:MAX_PLANES], inboxes[MAX_PLANES:]  # the first by plane
+        self._from_node_at = [offset + rings_at + index * ring_bytes for index in range(1 + MAX_PLANES, RINGS)]
+
+    def unread_from_node(self) -> Iterator[tuple[int, memoryview]]:
+        """For a cut. Most of the rings have never been written, which one open of the file shows for all."""
+        written = {first for first, _ in _written_spans(self._path, *((at, at + 1) for at in self._from_node_at))}
+        for ring, at in zip(self.from_node, self._from_node_at, strict=True):
+            if at in written:
+                yield from ring.records(consume=False)
 
     def claim_wake_up(self) -> bool:
         """After a `memory_fence`. True: the rank sleeps, and the caller must ring its doorbell."""
@@ -214,29 +222,30 @@ class Mailbox:
         """Reads only the pages that the rank has written, so its cost follows the rank's partners and not the job."""
         found: dict[int, int] = {}
         start = self._offset + 8 * table
-        for first, end in _written_spans(self._path, start, start + 16 * self._ranks):
+        for first, end in _written_spans(self._path, (start, start + 16 * self._ranks)):
             peers = range((first - start) // 16, (end - start) // 16)
             counts = self._words[table + 2 * peers.start + which : table + 2 * peers.stop : 2].tolist()
             found.update(zip(itertools.compress(peers, counts), filter(None, counts), strict=True))
         return found
 
 
-def _written_spans(path: RunPath, start: int, end: int) -> list[tuple[int, int]]:
-    """The parts of that range of a sparse file which may hold anything but zeros."""
+def _written_spans(path: RunPath, *ranges: tuple[int, int]) -> list[tuple[int, int]]:
+    """The parts of these rising ranges of a sparse file which may hold anything but zeros."""
     spans = []
     try:
         with open(path.open(os.O_RDONLY), "rb", buffering=0) as file:
-            while start < end and (first := file.seek(start, os.SEEK_DATA)) < end:
-                start = min(end, _round_up(first + 1, mmap.PAGESIZE))  # SEEK_HOLE would walk on through the rings
-                spans.append((first, start))
+            for start, end in ranges:
+                while start < end and (first := file.seek(start, os.SEEK_DATA)) < end:
+                    start = min(end, _round_up(first + 1, mmap.PAGESIZE))  # SEEK_HOLE would walk on through the rings
+                    spans.append((first, start))
     except OSError as error:
         if error.errno != errno.ENXIO:  # which says that only a hole is left
-            spans.append((start, end))
+            return list(ranges)
     return spans
 
 
 def _is_hole(path: RunPath, start: int, at: int) -> bool:
-    return not _written_spans(path, start + at, start + at + 1)
+    return not _written_spans(path, (start + at, start + at + 1))
 
 
 def _map(path: RunPath) -> memoryview:
