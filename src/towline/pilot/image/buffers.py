@@ -42,6 +42,7 @@ class Buffer:
     def __init__(self) -> None:
         self.fd = memfd_create("towline-image")
         self._huge_bytes = 0  # how far huge pages have been asked for
+        self._windows: set[int] = set()  # the offsets of those that have been prepared
         weakref.finalize(self, os.close, self.fd)
 
     @property
@@ -64,6 +65,15 @@ class Buffer:
                 self._ask_for_huge_pages(self._huge_bytes, _ALLOCATION_BYTES)
                 self._huge_bytes += _ALLOCATION_BYTES
 
+    def prepare_window(self, offset: int, length: int) -> None:
+        """For a stretch through which many pages are about to pass. It blocks, and may change its contents."""
+        if offset not in self._windows:
+            self._windows.add(offset)
+            with contextlib.suppress(OSError):  # whoever uses it will meet the same trouble
+                for end in range(offset + _HUGE_PAGE_BYTES, offset + length + 1, _HUGE_PAGE_BYTES):
+                    os.pwrite(self.fd, b"\0", end - 1)  # a huge page is made only in place of a small one
+                self._ask_for_huge_pages(offset, length)
+
     def _ask_for_huge_pages(self, offset: int, length: int) -> None:
         """Huge pages nearly halve the cost of writing and reading the buffer.
 
@@ -75,8 +85,8 @@ class Buffer:
             skip = -start % _HUGE_PAGE_BYTES
             flags = mmap.MAP_SHARED | _MAP_FIXED
             procfs.system_call(Call.MMAP, start + skip, length, mmap.PROT_READ, flags, self.fd, offset)
-            with contextlib.suppress(OSError):
-                room.madvise(_MADV_COLLAPSE, skip, length)
+            with contextlib.suppress(OSError):  # `room.madvise` would keep the interpreter's lock
+                procfs.system_call(Call.MADVISE, start + skip, length, _MADV_COLLAPSE)
 
 
 class Room(NamedTuple):

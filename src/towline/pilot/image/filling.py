@@ -26,6 +26,7 @@ WINDOWS_FD = 0  # in the process, which has no descriptors of its own yet
 WINDOWS = 32
 _WINDOW_PAGES = 1024  # one preadv can scatter them to at most this many places
 _WINDOW_BYTES = _WINDOW_PAGES * PAGE_BYTES
+_LEAST_PAGES_FOR_HUGE = 8 * _WINDOW_PAGES  # of a process
 
 
 class Windows:
@@ -110,6 +111,8 @@ class _Encoded:
         end = self._firsts[index + 1]
         offset = self._windows.free.get()
         try:
+            if len(self._addresses) >= _LEAST_PAGES_FOR_HUGE:
+                self._windows.buffer.prepare_window(offset, _WINDOW_BYTES)
             for first in range(self._firsts[index], end, _WINDOW_PAGES):
                 self._fill_part(chunk, slice(first, min(first + _WINDOW_PAGES, end)), offset)
         finally:

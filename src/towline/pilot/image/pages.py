@@ -17,9 +17,10 @@ from towline.pilot.image.regions import Rows
 from towline.pilot.image.tasks import in_turns
 from towline.pilot.process.layout import PAGE_BYTES
 from towline.pilot.process.remote_process import Call, RemoteProcess
-from towline.store.api import Data
+from towline.store.api import MAX_CHUNK_BYTES, Data
 
 _WINDOW_PAGES = 2 * codec.RAW_PAGES_A_CHUNK
+_LEAST_PAGES_FOR_HUGE = 4 * _WINDOW_PAGES
 _SENT_AT_ONCE_BYTES = 4 << 20
 _numbering = threading.Lock()
 
@@ -69,6 +70,8 @@ def through_window(
     remote: RemoteProcess, space: AddressSpace, window: Buffer, pages: codec.Table
 ) -> Iterator[tuple[Buffer, codec.Table]]:
     """For a process that is still parked, and copies a few pages at a time."""
+    if len(pages) >= _LEAST_PAGES_FOR_HUGE:
+        window.prepare_window(0, 2 * MAX_CHUNK_BYTES)
     for first in range(0, len(pages), _WINDOW_PAGES):
         part = pages[first : first + _WINDOW_PAGES]
         starts = run_starts(np.diff(part["address"]) == PAGE_BYTES)
