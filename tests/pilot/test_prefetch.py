@@ -78,11 +78,13 @@ class Site:
 
     def __init__(self, most_bytes):
         self.arrived, self.reads, self.tasks = set(), [], Tasks()
+        self.looked_for = set()  # at every server
         self.cargo = Cargo(None, most_bytes)
         self.cargo.expect = lambda _: None
         self.pages = prefetch.PageChunks(self, Arrivals(self), self.cargo, self.tasks, "restore")
 
     async def has_arrived(self, chunk):
+        self.looked_for.add(chunk)
         return chunk in self.arrived
 
     async def arrivals_among(self, chunks, wait_s):
@@ -109,6 +111,7 @@ async def test_each_chunk_is_read_once_and_only_after_it_has_arrived(room):
     site.arrived.update(["stale", *chunks[:1000]])
     await until(lambda: site.cargo.is_full or site.cargo.size_bytes == 1001 * 1000)
     assert set(site.reads) <= site.arrived and len(site.reads) <= room + prefetch._READS_AT_ONCE
+    assert not site.looked_for
     site.pages.expect_only([chunks[::2], chunks[1::2]])
     assert "stale" not in site.cargo
 

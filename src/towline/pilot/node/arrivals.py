@@ -25,12 +25,13 @@ class Arrivals:
         self._asking: asyncio.Task[None] | None = None
         self.is_over = False
 
-    async def wait_for(self, chunk: Digest) -> None:
+    async def wait_for(self, chunk: Digest, *, is_new: bool = False) -> None:
+        """`is_new`: it has only just been written, so the site's servers need not all be asked for it at once."""
         if self.is_over:
             return
         arrival = asyncio.get_running_loop().create_future()
         self._awaited.setdefault(chunk, []).append(arrival)
-        if await self._reader.has_arrived(chunk):
+        if not is_new and await self._reader.has_arrived(chunk):
             self.let_go(chunk)
         elif self._awaited and (self._asking is None or self._asking.done()):
             self._asking = asyncio.create_task(self._ask())

@@ -139,7 +139,7 @@ class PageChunks:
         async with self._turns:  # a chunk that is awaited is kept, room or not
             await self._freed.until(lambda: self._has_room() or not self._is_lacking(chunk))
         if self._is_lacking(chunk):
-            await self._arrivals.wait_for(chunk)
+            await self._arrivals.wait_for(chunk, is_new=not self._has_root.is_set())
         async with self._turns:
             await self._freed.until(lambda: self._has_room() or not self._is_lacking(chunk))
             if self._is_lacking(chunk):
