@@ -13,6 +13,9 @@ if TYPE_CHECKING:
 TELLING_BYTES = MAX_CHUNK_BYTES // 4  # a smaller fetch says nothing of a rate
 _MOST_BYTES = 8 * MAX_CHUNK_BYTES  # in one fetch
 _LEAST_PLACES, _USUAL_PLACES, _MOST_PLACES = 3, 4, 24
+# BBR leaves a card partly idle while the way back has a queue, as it has beside a cut's writes and reads. So many
+# fetches fill it all the same, and a host gets them as far as they take no longer than this.
+_FILLING_PLACES, _LONGEST_QUEUE_S = 5, 1.25
 _QUEUED_S, _QUEUED_ROUND_TRIPS = 0.3, 2
 _STREAM_BYTES_S, _STREAM_WINDOW_BYTES = 80e6, 2 << 20  # what one stream is trusted to carry, and to have in flight
 _RATE_MEMORY_S = 1.5
@@ -64,12 +67,13 @@ class Load(Rate):
 
     @property
     def places(self) -> int:
-        """Four streams, and more for a high rate, so that none has to be fast. A slow host gets only three."""
+        """Four streams or five, and more for a high rate, so that none has to be fast. A slow host gets only three."""
         if not self.bytes_s:
             return max(_LEAST_PLACES, self._paced_places or 0)
         stream_bytes_s = min(_STREAM_BYTES_S, _STREAM_WINDOW_BYTES / max(self._route.rtt_s, 1e-6))
         streams = min(_USUAL_PLACES + self.bytes_s / stream_bytes_s, _MOST_PLACES)
         places = max(_LEAST_PLACES, round(min(streams, self._window_bytes / MAX_CHUNK_BYTES)))
+        places = max(places, min(int(self.bytes_s * _LONGEST_QUEUE_S / MAX_CHUNK_BYTES), _FILLING_PLACES))
         return max(places, self._paced_places or 0)
 
     @property
