@@ -110,21 +110,30 @@ class _Draft(contextlib.AbstractContextManager[int]):
             os.unlink(self._path)
 
 
-_open_bundles = weakref.WeakSet["BundleFiles"]()  # the node's cache has no other users
+class _Members:
+    """Those on this node that use one bundle. The node's cache has no other users."""
+
+    def __init__(self) -> None:
+        self.all = weakref.WeakSet["BundleFiles"]()
+        self.fetched: set[str] = set()  # the files that any of them has found on the disk
+        self.under_way: dict[str, tuple[BundleFiles, asyncio.Task[None]]] = {}
+
+
+_members_of = weakref.WeakValueDictionary[Path, _Members]()
 
 
 class BundleFiles:
     """Fetches a bundle's files to this node. Its methods take paths from the top of the bundle."""
 
     def __init__(self, path: Path, reader: Reader) -> None:
-        self.path, self._folder, self._reader = path, str(path), reader
+        self.path, self._reader = path, reader
         self._contents = _contents(path)
         self.entries = self._contents.entries
         self._here: set[str] = set()
         self._fetched_again: str | None = None  # by another member, so it was gone for a while
-        _open_bundles.add(self)
+        self._members = _members_of.setdefault(path, _Members())
+        self._members.all.add(self)
         self._tasks = Tasks(lambda _: None)  # those who wait for a task hear of its failure
-        self._under_way: dict[str, asyncio.Task[None]] = {}
         self._chunks: dict[Digest, asyncio.Task[Data]] = {}  # the oldest first
 
     async def close(self) -> None:
@@ -148,23 +157,23 @@ class BundleFiles:
             self.make_link(name, os.fsdecode(entry.target))
         else:
             await self._bring_file(name)
+            self._members.fetched.add(name)
         self._here.add(name)
 
     async def _bring_file(self, name: str) -> None:
         """Members that start together want the same files. One fetches each, and the next tries if that one fails."""
+        under_way = self._members.under_way
         while not os.path.lexists(f"{self.path}/{name}"):
-            members = [each for each in _open_bundles if each._folder == self._folder]
-            for each in members:
+            for each in self._members.all if name in self._members.fetched else ():
                 if name in each._here:
                     each._fetched_again = name
-            fetcher = next((each for each in members if name in each._under_way), self)
-            if fetcher is not self:
-                await asyncio.wait([fetcher._under_way[name]])
-                continue
-            if name not in self._under_way:
-                self._under_way[name] = self._tasks.start(self._write(name))
-                self._under_way[name].add_done_callback(lambda _: self._under_way.pop(name))
-            return await asyncio.shield(self._under_way[name])
+            if name not in under_way:
+                under_way[name] = self, self._tasks.start(self._write(name))
+                under_way[name][1].add_done_callback(lambda _: under_way.pop(name))
+            fetcher, task = under_way[name]
+            if fetcher is self:
+                return await asyncio.shield(task)
+            await asyncio.wait([task])
 
     async def find_lost(self) -> bytes | None:
         """The submitter's path of a file that was fetched, and has gone from the disk since."""
