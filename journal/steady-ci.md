@@ -72,11 +72,13 @@ for 0.03 to 1.2 s at random, and some of them for half of the time over several 
 | `store/test_slow_gateway.py` | **The product's.** A source that paused for a second used up all three guesses, or a request's three tries. The copy then sat on a stuck connection until the link's silence. | Such a fetch is ended after 4 s, then 8, and so on. With stalls, 9 of 24 runs hung before and 0 of 16 after. |
 | `network/test_carrier.py` | **The product's.** A router that took more than a second to end was killed, and not reaped. | It is reaped. |
 | `image/test_moves.py`, and two like it | A script of one second ended after one move, and eight were required. | It waits for each move. |
-| `store/test_carrying.py`, twice | The node fetched nothing. By reading, a store that is silent for 1.5 s stops being the dealer, and the next does not know what nodes await. The copy is whole all the same. | None. |
+| `store/test_carrying.py`, twice | The node fetched nothing. **The product's.** A store that is silent for 1.5 s stops being the dealer, and the next did not know what nodes await. The copy was whole all the same. | The successor is told too. With the dealer stopped for 2.2 s, two of four cases failed before and none after. |
 | The ocean example | Its routers were held for half of the time, for minutes, and 1,500 steps did not fit into 280 s. | None. A process is now unlucky for only 4 s at a time. |
 | The fake queue, by reading | Process ids come round within a minute where `pid_max` is 32,768. It could show a dead job again, and kill another test's daemon. | It also compares start times. |
 | `net/test_watchdog.py`, by reading | Gateways inside a test leave their pumps behind, up to 1,300 descriptors, and `select` refuses those above 1,023. | `poll` |
 | `coordinator/test_spare_copies.py`, 3 of 8 seeds | **The product's.** One full site's check kept a copy at another, which had just given it up and collected in vain. Nothing made that one collect again. An unrelated change drew such timings. | The check's end asks for a collection. The test has eight seeds. |
+| `files/test_local_behaviour.py` | A stranger moved access times. We suspected how `wait` looks through an input directory, but a watch on a bait directory caught a submission's survey. That lists up to two levels above its inputs, and so other workers' folders. | The test works in a folder that no survey enters, and its comparison is strict again. |
+| `cli/test_late_inputs.py`, four cases | A command that an earlier test had run in the same worker had bound all notes to that test's stderr. It showed only when the tests were dealt out differently, as they are whenever one is added. | `conftest.py` unbinds them. |
 
 What was looked for and not found:
 
@@ -113,7 +115,11 @@ With 18 workers, a later check took 15 min 38 s and about 4 minutes of set-up, a
 After the fixes above, all 8,238 tests ended as they should in one run, but it took 23 min 24 s. That was on another machine, with single tests beside it. Why it was slower was not examined.
 The costs were recorded in the overloaded run and halved, so they give only the order. The longest tests were not trimmed, and stock's answers other than Slurm's are not kept.
 
-At `8ac3b93d`, 8,194 tests passed in 23 min 24 s without set-up. Single tests were slower too, and whether the machine or the code was the cause was not found.
-The next run of that code failed one case of `files/test_local_behaviour.py`. The plain directory that is its oracle had been listed by a process from outside the test, level by level, which moved two access times.
-That is how `wait` looks through a job's input directory, but the test whose inputs reach so far was not found. The oracle now leaves out access times of names that the change does not touch, and Towline's side must still move none.
-No second reader has seen that change. The same listing could still move an access time on one of the job's own nodes.
+On that machine three runs of about `18528a26` took 22 to 23.5 minutes without set-up. The code is not the cause. Four samples ran there side by side at `1f2d0dd5` and at `18528a26`, once each:
+
+| Tests | `1f2d0dd5`, s | `18528a26`, s |
+|---|---|---|
+| Two of `end_to_end/test_rivals.py`, which mostly start commands | 10.5 | 10.7 |
+| Four of `end_to_end/test_survival.py`, in labs | 128 | 119 |
+| `store/test_carrying.py` | 82 | 83 |
+| `coordinator/test_churn.py` | 55 | 55 |

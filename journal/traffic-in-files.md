@@ -70,8 +70,26 @@ node the same however many it has.
 **What stands in the way.** Each node still pays about 0.6 µs for every row of the job, and 3 µs at each cut, where it lists them all. A row that is read back
 still costs 20 µs, of which its writer's proxy spends about half. We had hoped for 5 from the last change.
 
-NetCDF-4 and MPI-IO were not timed again. Independent MPI-IO under MPICH should be no faster, since ROMIO locks, reads and rewrites whole stretches. `romio_ds_write=disable` would turn that into rows. It was not
-made the default: a view with pieces of a few bytes would then take a system call for each, also on one node.
+### Through NetCDF-4 and MPI-IO
+
+The same 210 MB in rows of 1 KB or less, one rank a node. The first two lines are six runs on idle cores. The others are one run each on a busy machine.
+
+| Independent writes | Writing, s | Times stock | Reading back, s |
+|---|---|---|---|
+| NetCDF-4 under Open MPI, 4 nodes | 1.0 to 1.2 | 1.5 to 1.7 | 1.4 to 1.8, about 19 times stock |
+| MPI-IO under MPICH, 4 nodes | 1.5 to 1.6 | 6.4 to 7.6, **missed** | 0.4 to 0.5 |
+| The same with `romio_ds_write=disable` | 1.0, against 2.3 | 3.4 | 1.7 |
+| MPI-IO under MPICH, 16 nodes | 16 | 54, **missed** | 0.8 |
+| The same with that hint | 2.7 | 9 | 3.9 |
+
+ROMIO locks, reads and rewrites whole stretches, so the nodes pass the file round. The hint turns that into rows. No safe way was found to make it the default:
+
+| Option | Why not |
+|---|---|
+| Always | A view or a buffer with pieces of a few bytes would take a system call for each, also on one node. |
+| Each rank decides by its own view | A rank that rewrites a stretch would undo the rows that another writes there with no lock. |
+| The ranks vote in `MPI_File_set_view` | The buffer's type is not yet known, and HDF5 would pay a reduction twice for each write. |
+| Each write decides, under a shared lock | It would be right. But it must reach into ROMIO's private structures, and its unlock would end the program's own locks on that file. |
 
 ## Imports
 
@@ -92,3 +110,6 @@ This was counted and not timed: over nine steps in which another node made a fil
 A renamed status file still makes the next message wait for the receiver's proxy. Waiting at the next file call instead was weighed, and not built. A rank that
 passes a message on, as in any reduction, would have to pass on every stamp that it has not waited for, and a stamp has room for one node. Signals, shared memory
 and printed lines would need the same care.
+
+On three nodes with no spare core, that rename adds 4.6 to 5.1 ms to a step of 10 ms, and a line of log from each node adds at most 0.3. We guessed that a woken proxy waits out a spinning rank's time slice, and gave it
+a slice of 0.3 ms by `sched_setattr`, which lets it take the core at once. The step then lost 6.2, 6.0 and 4.6 ms, so the guess was wrong or incomplete, and the call was dropped.
