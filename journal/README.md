@@ -15,6 +15,7 @@ Each file records one decision: the problem, the options that were tried with th
 - [One handshake for every connection, and gateways that only splice](connections.md)
 - [Small calls share one connection, and few streams are dialled](shared-connections.md)
 - [A node uses few servers, and each takes blocks as it is free](few-streams.md)
+- [A node asks for a turn before it chooses its blocks](asking-for-turns.md)
 - [Dealing a copy out to a site's hosts](dealing-copies.md)
 - [One line of transfers for each site](one-line-of-transfers.md)
 - [A server reads bodies in the order of the line](intake.md)

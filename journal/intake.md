@@ -84,7 +84,7 @@ where earlier ones gave 1.8 to 1.9, so this may be a loss. The two builds were n
 | Hosts' core-s/GB in the move with equal hosts | 33, 51, 30 | 29, 37, 29 |
 
 Serving writes in the line's order was kept, since it saves three cuts of a short notice where the build before often saved none, and a lost cut costs far more than these seconds.
-Which change slowed the move with a slow host is not known. The guesses are that a node now opens two requests at each server from the start, and that fetches are longer. Each should be timed by itself.
+Which change slowed the move with a slow host is not known. The guesses are that a node now opens two requests at each server from the start, and that fetches are longer. [A timeline later showed the causes](asking-for-turns.md).
 
 ## Links that were taken for slow
 
