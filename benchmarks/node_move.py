@@ -1,4 +1,4 @@
-"""One node's share of a move: a real old node writes, and a real new one reads ahead and then fills its ranks.
+"""One node's share of a move: a real old node writes, and a real new one reads ahead and then restores its ranks.
 
 taskset -c 0-7 .venv/bin/python -m benchmarks.node_move [--ranks 32] [--rank-mb 96] [--stores 2]
 
@@ -24,6 +24,10 @@ from towline.protocol.deployment import Timing
 from towline.protocol.orders import EarlyLaunch, FormerNodes, Started
 
 SETTLE_S = 1
+
+
+def resident_bytes(proxy):
+    return sum(each.memory_info().rss for each in (proxy, *proxy.children(recursive=True)))
 
 
 @contextlib.contextmanager
@@ -57,14 +61,14 @@ async def measure(directory, args):
         with timed("write", writer, size_bytes):
             checkpoint = await run.cut(stay_parked=True)
         launch = replace(rig.plan(spec, [new]), early="1.1")
-        full_bytes = reader.memory_info().rss + 0.98 * size_bytes
+        full_bytes = resident_bytes(reader) + 0.98 * size_bytes
         with timed("read ahead", reader, size_bytes):
             former = FormerNodes(incarnation=run.incarnation, nodes=run.launch.nodes)
             new.order(EarlyLaunch(launch=launch, former=former))
-            while reader.memory_info().rss < full_bytes:
-                await asyncio.sleep(0.01)
+            while resident_bytes(reader) < full_bytes:
+                await asyncio.sleep(0.1)
         await asyncio.sleep(SETTLE_S)
-        with timed("fill", reader, size_bytes):
+        with timed("after the root", reader, size_bytes):
             await rig.send(replace(launch, resume=checkpoint), [new]).report(Started)
 
 

@@ -38,6 +38,15 @@ def stored_bytes(rig, site):
     return 0
 
 
+def resident_bytes(proxy):
+    """A chunk waits in the proxy, or is in its rank already."""
+    total = 0
+    for process in (proxy, *proxy.children(recursive=True)):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            total += process.memory_info().rss
+    return total
+
+
 @pytest.mark.parametrize("guess", ["right", "late", "wrong", "dead"])
 async def test_a_move_is_right_whatever_became_of_the_guess(two_sites, tmp_path, guess):
     rig = two_sites
@@ -59,11 +68,11 @@ async def test_a_move_is_right_whatever_became_of_the_guess(two_sites, tmp_path,
             await asyncio.sleep(0.2)
 
     proxy = psutil.Process(next_node.process.pid)
-    filled_bytes = 0 if guess == "dead" else proxy.memory_info().rss + (48 << 20)
+    filled_bytes = 0 if guess == "dead" else resident_bytes(proxy) + (48 << 20)
     ordering = None if guess == "late" else asyncio.create_task(repeat_order())
     checkpoint = await run.cut(stay_parked=True, copy_to=["a", "b"])
     ordering = ordering or asyncio.create_task(repeat_order())
-    while stored_bytes(rig, "b") < 64 << 20 or proxy.memory_info().rss < filled_bytes:
+    while stored_bytes(rig, "b") < 64 << 20 or resident_bytes(proxy) < filled_bytes:
         await asyncio.sleep(0.1)
     await run.stop()
     (gates / "go").touch()
@@ -125,6 +134,26 @@ async def test_each_chunk_is_read_once_and_only_after_it_has_arrived(room):
     site.arrived.update(chunks)
     await filling
     assert sorted(site.reads) == sorted(["stale", *chunks]) and not site.cargo.size_bytes
+    site.pages.stop_waiting()
+    await site.tasks.close()
+
+
+async def test_what_is_filled_before_the_root_keeps_its_room_and_is_not_read_again():
+    site, chunks = Site(100_000), [str(number) for number in range(200)]
+    site.pages._add(chunks)
+    taken = []
+    for chunk in chunks[:10]:  # each grows to a tenth of the room
+        site.arrived.add(chunk)
+        taken.append(await site.pages.take_early(chunk, 10_000))
+    assert [data.strip().decode() for data in taken] == chunks[:10] and site.cargo.is_full
+    late = asyncio.create_task(site.pages.take_early(chunks[10], 10_000))
+    site.pages.expect_only([chunks[10:]])
+    assert await late is None and await site.pages.next_image() is None and not site.cargo.is_full
+    site.arrived.update(chunks)
+    for chunk in chunks[10:]:
+        await site.pages.wait_for(chunk)
+        await site.pages.get(chunk)
+    assert sorted(site.reads) == sorted(chunks)
     site.pages.stop_waiting()
     await site.tasks.close()
 

@@ -28,6 +28,7 @@ from towline.pilot.fence import NoFence
 from towline.pilot.page import NodePage
 from towline.pilot.run_directory import RunPath
 from towline.protocol.base import Digest
+from towline.protocol.gang import ComingImage
 from towline.protocol.gang_tree import GangTree
 from towline.protocol.looks import Look
 from towline.protocol.orders import Launch
@@ -63,6 +64,12 @@ class Peers(Protocol):
 class Pages(Protocol):
     """Gives a restore the chunks of its processes' memory."""
 
+    async def next_image(self) -> ComingImage | None:
+        """Of a cut that is still being written, and at most one for a process. None once no more can be of use."""
+
+    async def take_early(self, chunk: Digest, size_bytes: int) -> Data | None:
+        """Waits for one of such an image's chunks, whose pages have that size. None if it is not being read ahead."""
+
     def expect_only(self, chunks: Sequence[Sequence[Digest]]) -> None:
         """Names all of them, by process, each in the order of their use."""
 
@@ -93,6 +100,7 @@ class NodeContext:
     break_off: Callable[[str], None]  # this incarnation cannot go on, through no fault of the program
     software_reader: Reader | None = None  # unlike `reader`, it never waits for a checkpoint's copy to bring a chunk
     pages: Pages | None = None  # without it, a restore gets them from `reader`
+    announce_image: Callable[[int, bytes], None] = lambda process, payload: None  # for the next node's `next_image`
     fence: NoFence = field(default_factory=NoFence)  # whatever a path of the job's leads to is reached through it
     avoid_site: Callable[[str], None] | None = None  # this site cannot run the job, so it goes on at another
     note: Callable[[str], None] = lambda text: None  # for the job's history: its result may differ from a plain run's
@@ -178,6 +186,9 @@ class Ranks(Protocol):
 
     async def saved_ranks(self, saved: Sequence[Digest]) -> Collection[int]:
         """Those that have an image, on any node. Every node of a restored incarnation calls it, before any `spawn`."""
+
+    def fill_ahead(self, bind: Callable[[int, int], None]) -> None:
+        """For an early launch, whose `load` then has less to do. `bind` takes a slot and a pid."""
 
     async def load(
         self, saved: Sequence[Digest], stdio: Mapping[int, OpenStdio], bind: Callable[[int, int], None]

@@ -339,10 +339,19 @@ class AwaitChunks(Message):
     slots: list[int]
 
 
+class ComingImage(Message):
+    """A rank's image without its files, once all of its chunks have been named. See `pilot/image/head_starts.py`."""
+
+    slot: int
+    process: int
+    payload: bytes
+
+
 class Coming(Message):
     """These chunks of those slots' memory are being written, in a cut for which the ranks stay parked."""
 
     chunks: list[Digest]
+    image: ComingImage | None = None
 
 
 class PassChunk(Message):

@@ -121,6 +121,7 @@ class Cargo:
     def __init__(self, fleet: Fleet, most_bytes: int) -> None:
         self._fleet, self._most_bytes = fleet, most_bytes
         self.size_bytes = 0
+        self.spent_bytes = 0  # of its room, by what has been made of chunks that were taken
         self._kept: Chunks = {}
         self._unsaid: list[Digest] = []
         self._errands: _Errands | None = None
@@ -129,7 +130,7 @@ class Cargo:
 
     @property
     def is_full(self) -> bool:
-        return self.size_bytes >= self._most_bytes
+        return self.size_bytes + self.spent_bytes >= self._most_bytes
 
     def __contains__(self, digest: Digest) -> bool:
         return digest in self._kept

@@ -56,12 +56,12 @@ class Filling(Protocol):
 
 
 def filling_for(remote: RemoteProcess, state: ProcessState, windows: Windows) -> Filling:
-    return _Encoded(remote, state.memory, windows) if state.memory else _OfVersion4(remote, state.pages)
+    return Encoded(remote, state.memory, windows) if state.memory else _OfVersion4(remote, state.pages)
 
 
 def inherit(filling: Filling, template: Filling, kept: Sequence[Stretch]) -> None:
     """For a fork of the filled `template`, whose pages in `kept` stay wherever they are the right ones."""
-    assert isinstance(filling, _Encoded) and isinstance(template, _Encoded), "version 4 has no templates"
+    assert isinstance(filling, Encoded) and isinstance(template, Encoded), "version 4 has no templates"
     filling.inherit(template, kept)
 
 
@@ -71,12 +71,12 @@ def _runs_of(addresses: npt.NDArray[np.int64], starts: npt.NDArray[np.int64] | N
     return np.column_stack((addresses[starts], np.diff(starts, append=len(addresses)) * PAGE_BYTES))
 
 
-class _Encoded:
+class Encoded:
     def __init__(self, remote: RemoteProcess, memory: Memory, windows: Windows) -> None:
         if any(not use.runs or len(use.runs) % RUN.itemsize for use in memory.chunks):
             raise CannotRestore("the checkpoint's map of pages is malformed")
         self.chunks = [use.chunk for use in memory.chunks]
-        self._remote, self._windows, self._checksum = remote, windows, memory.checksum
+        self._remote, self.windows, self._checksum = remote, windows, memory.checksum
         self._key = codec.Key(memory.key)
         runs = np.frombuffer(b"".join(use.runs for use in memory.chunks), RUN)
         self._addresses = counting_up(runs["address"], runs["count"], PAGE_BYTES)
@@ -97,7 +97,14 @@ class _Encoded:
     def addresses(self) -> npt.NDArray[np.int64]:
         return self._addresses[self._order]
 
-    def inherit(self, template: "_Encoded", kept: Sequence[Stretch]) -> None:
+    def chunks_within(self, stretches: Sequence[Stretch]) -> dict[int, int]:
+        """The indices of those whose pages all lie in these sorted stretches, each with the size of its pages."""
+        is_outside = np.searchsorted(np.array(stretches, np.int64).ravel(), self._addresses, "right") % 2 == 0
+        outside_before = np.concatenate(([0], np.cumsum(is_outside)))[self._firsts]
+        sizes = np.diff(self._firsts) * PAGE_BYTES
+        return {index: int(sizes[index]) for index in np.flatnonzero(np.diff(outside_before) == 0).tolist()}
+
+    def inherit(self, template: "Encoded", kept: Sequence[Stretch]) -> None:
         addresses = template.addresses()
         starts, ends = np.searchsorted(addresses, np.array(kept, np.int64).reshape(-1, 2)).T
         indices = counting_up(starts, ends - starts, 1)
@@ -109,17 +116,17 @@ class _Encoded:
 
     def fill(self, index: int, chunk: Data) -> None:
         end = self._firsts[index + 1]
-        offset = self._windows.free.get()
+        offset = self.windows.free.get()
         try:
             if len(self._addresses) >= _LEAST_PAGES_FOR_HUGE:
-                self._windows.buffer.prepare_window(offset, _WINDOW_BYTES)
+                self.windows.buffer.prepare_window(offset, _WINDOW_BYTES)
             for first in range(self._firsts[index], end, _WINDOW_PAGES):
                 self._fill_part(chunk, slice(first, min(first + _WINDOW_PAGES, end)), offset)
         finally:
-            self._windows.free.put(offset)
+            self.windows.free.put(offset)
 
     def _fill_part(self, chunk: Data, part: slice, offset: int) -> None:
-        window, addresses = self._windows.view[offset : offset + _WINDOW_BYTES], self._addresses[part]
+        window, addresses = self.windows.view[offset : offset + _WINDOW_BYTES], self._addresses[part]
         codec.decode(self._key, chunk, self._slots[part], window, self._prints[part])
         vectors = self._runs[self._first_runs[part.start] : self._first_runs[part.stop]]
         if len(self._inherited):

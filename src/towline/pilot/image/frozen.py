@@ -17,6 +17,7 @@ from towline.pilot.image import codec, pages
 from towline.pilot.image.buffers import Buffer, Room
 from towline.pilot.image.capture import CapturedProcess, CapturedRank
 from towline.pilot.image.copies import Copies, put_file
+from towline.pilot.image.head_starts import to_announce
 from towline.pilot.image.page_table import Chunk, PageTable
 from towline.pilot.image.records import FileCopy, NodeImages
 from towline.pilot.image.sharing import choose_templates
@@ -89,6 +90,7 @@ class FrozenImages:
     ) -> None:
         self.buffers: dict[int, Room] = {}  # by pid, each with the first of the process's pages
         self.leads_other_nodes = False
+        self.announce_image: Callable[[int, bytes], None] | None = None  # as in `NodeContext`
         self._ranks, self._node = ranks, node
         self._copies = copies
         self._stored = stored
@@ -133,6 +135,7 @@ class FrozenImages:
         copies: dict[bytes, FileCopy] = {}
         earlier, self._stored.tables = self._stored.tables, {}  # after a failure, nothing is known to be kept
         tables: dict[int, PageTable] = {}
+        images = {each.rank: each.image for each in self._ranks}
 
         async def store_copies() -> None:
             # Many nodes have the same libraries. One that looks for them last mostly finds another's.
@@ -146,6 +149,8 @@ class FrozenImages:
         async def store_memory(rank: int, process: CapturedProcess) -> None:
             pid = process.remote.pid
             tables[pid] = await self._store_memory(writer, rank, process, earlier.pop(pid, PageTable()))
+            if self.announce_image and (payload := to_announce(images[rank], process.space.size_bytes)):
+                self.announce_image(rank, payload)
 
         try:
             processes = [(each.rank, process) for each in self._ranks for process in each.processes]

@@ -35,6 +35,7 @@ from towline.pilot.image.cell_memory import CellMemory, Identity, makers_and_siz
 from towline.pilot.image.copies import Copies
 from towline.pilot.image.filters import Filters
 from towline.pilot.image.frozen import FrozenImages, StoredPages
+from towline.pilot.image.head_starts import HeadStarts
 from towline.pilot.image.isolation import Isolation
 from towline.pilot.image.leftovers import (
     POLL_S,
@@ -180,6 +181,7 @@ class Processes:
         self._rank_parent = RankParent(
             context.run_dir, context.fence, lambda: context.break_off("the ranks' parent process was killed")
         )
+        self._head_starts = HeadStarts(context, self._rank_parent, self._threads)
         self._suspensions = Suspensions()
         self._patience = Patience(context.launch.repeats, _longest_pilot_s(context))
         self._stored_pages = StoredPages()
@@ -252,6 +254,10 @@ class Processes:
             self._saved = await read_nodes(self._context.reader, saved)
         return self._saved
 
+    def fill_ahead(self, bind: Callable[[int, int], None]) -> None:
+        if self._context.pages:
+            self._head_starts.begin(self._context.pages, bind)
+
     async def load(
         self,
         saved: Sequence[Digest],
@@ -260,8 +266,9 @@ class Processes:
     ) -> None:
         limits.check_node_allows(self._settings.soft_limits if self._settings else {})
         images = await read_images(self._context.reader, (await self._read_nodes(saved)).manifests, stdio.keys())
+        head_starts = await self._head_starts.end(images)
         if self._context.pages:
-            self._context.pages.expect_only(page_chunks(images.values()))
+            self._context.pages.expect_only(page_chunks(images, head_starts))
         glibcs = (copy for image in images.values() for copy in image.copies if _MAY_BE_GLIBC.search(copy.path))
         in_bundle = _paths_in_use(images.values(), "bundle")
         await self._software.restore(in_bundle, await self._copies.find_all(list(glibcs)))
@@ -282,6 +289,7 @@ class Processes:
             bind,
             makers_and_sizes(images),
             images,
+            head_starts,
         )
 
         async def load_rank(rank: int, image: RankImage) -> None:
@@ -567,6 +575,7 @@ class Processes:
             ranks, node, self._copies, self._stored_pages, self._threads, cores, self._on_read, self._on_stored
         )
         frozen.leads_other_nodes = self._context.node == 0 and len(self._context.launch.nodes) > 1
+        frozen.announce_image = self._context.announce_image if stay_parked else None
         try:
             await self._capture(ranks, files)
             if not stay_parked:
@@ -689,6 +698,7 @@ class Processes:
         await self._ids.close()
         await self._rank_parent.close()
         self._are_dead = True
+        await self._head_starts.end({})
         self._names.close()
         await self._software.close()
         await together(entry.finishing for entry in self._ranks.values())

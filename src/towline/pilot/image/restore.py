@@ -5,7 +5,7 @@ import contextlib
 import fcntl
 import os
 import tempfile
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Container, Iterable, Mapping, Sequence
 from concurrent.futures import Executor
 from dataclasses import dataclass, field
 from typing import BinaryIO, NamedTuple, TypeVar, TypeVarTuple
@@ -20,6 +20,7 @@ from towline.pilot.image import clocks, limits, rebuild
 from towline.pilot.image.cell_memory import Holder, end_of_views
 from towline.pilot.image.copies import Copies, get_file
 from towline.pilot.image.filling import WINDOWS, WINDOWS_FD, Filling, Windows, filling_for, inherit
+from towline.pilot.image.head_starts import HeadStart
 from towline.pilot.image.paths import Roots
 from towline.pilot.image.rank_parent import RankParent
 from towline.pilot.image.records import IMAGE_VERSION, CannotRestore, NodeImages, Place, ProcessState, RankImage, decode
@@ -101,10 +102,15 @@ async def read_images(
     return images
 
 
-def page_chunks(images: Iterable[RankImage]) -> list[list[Digest]]:
-    """For each process."""
-    states = [process.state for image in images for process in image.processes if process.state]
-    return [[each.chunk for each in (state.memory.chunks if state.memory else state.pages)] for state in states]
+def page_chunks(images: Mapping[int, RankImage], head_starts: Mapping[int, HeadStart]) -> list[list[Digest]]:
+    """For each process, those that it lacks."""
+
+    def lacking(rank: int, state: ProcessState) -> list[Digest]:
+        uses = state.memory.chunks if state.memory else state.pages
+        filled = head_starts[rank].filled if rank in head_starts else ()
+        return [uses[index].chunk for index in range(len(uses)) if index not in filled]
+
+    return [lacking(rank, each.state) for rank, image in images.items() for each in image.processes if each.state]
 
 
 class Restored(NamedTuple):
@@ -133,6 +139,7 @@ class Restoration:
     bind: Callable[[int, int], None]  # as for `Ranks.load`
     cell_files: dict[Holder, tuple[Holder, int]]  # see `makers_and_sizes`
     images: dict[int, RankImage]
+    head_starts: dict[int, HeadStart] = field(default_factory=dict)  # by rank
     writable: WritableFiles = field(default_factory=WritableFiles)
     trees: list[Tree] = field(default_factory=list)
     _restorers: dict[int, Restorer] = field(default_factory=dict)  # by rank, until its tree has it
@@ -161,8 +168,9 @@ class Restoration:
     async def begin(self) -> None:
         """Call it before `restore`."""
         groups: dict[int, list[int]] = {}
+        self._restorers.update((rank, each.restorer) for rank, each in self.head_starts.items())
         for rank, image in self.images.items():
-            if image.processes:
+            if image.processes and rank not in self._restorers:
                 groups.setdefault(stack_bytes_of(image), []).append(rank)
         for stack_bytes, ranks in groups.items():
             try:
@@ -191,7 +199,7 @@ class Restoration:
         copies = {copy.path: path for copy, path in zip(image.copies, found, strict=True)}
         with contextlib.ExitStack() as stack:
             unnamed = [await self._restore_unnamed(rank, image, number, stack) for number in range(len(image.unnamed))]
-            await self._grow_and_fill(tree, states, copies, unnamed)
+            await self._grow_and_fill(tree, states, copies, unnamed, self.head_starts.get(rank))
             restored = await self._run(tree.finish, self.rank_parent.pid) | {
                 self.rank_parent.pid: image.rank_parent_pid
             }
@@ -267,14 +275,20 @@ class Restoration:
         return file
 
     async def _grow_and_fill(
-        self, tree: Tree, states: dict[int, ProcessState], copies: dict[bytes, bytes], unnamed: Sequence[BinaryIO]
+        self,
+        tree: Tree,
+        states: dict[int, ProcessState],
+        copies: dict[bytes, bytes],
+        unnamed: Sequence[BinaryIO],
+        head_start: HeadStart | None,
     ) -> None:
         filled: dict[int, tuple[ProcessState, Filling]] = {}
 
         async def fill(known: int) -> None:
             state = states[known]
             template = filled[state.template] if state.template else None
-            filled[known] = state, await self._restore_memory(tree.remotes[known], state, template, copies, unnamed)
+            remote = tree.remotes[known]
+            filled[known] = state, await self._restore_memory(remote, state, template, copies, unnamed, head_start)
 
         async def grow() -> None:
             if not tree.is_grown:
@@ -292,6 +306,7 @@ class Restoration:
         template: tuple[ProcessState, Filling] | None,
         copies: dict[bytes, bytes],
         unnamed: Sequence[BinaryIO],
+        head_start: HeadStart | None,
     ) -> Filling:
         def locate(place: Place) -> bytes:
             return self.roots.path(place) if place.root else copies[place.path]
@@ -302,23 +317,25 @@ class Restoration:
             await self.roots.expect_stores(place)
 
         def prepare() -> Filling:
-            fence, filling = self.context.fence, filling_for(remote, state, self._windows)
+            fence, windows = self.context.fence, head_start.filling.windows if head_start else self._windows
+            filling = head_start.filling if head_start else filling_for(remote, state, windows)
             limits.lift_for_restore(remote.pid)
             kept = stretches_in_common(state, template[0], template[1].addresses()) if template else []
+            kept = head_start.mapped if head_start else kept
             rebuild.map_memory(remote, state, filling, locate, [file.fileno() for file in unnamed], kept, fence)
             if template:
                 inherit(filling, template[1], kept)
             if state.cwd_may_be_absent and fence.may_write(state.cwd.path):
                 os.makedirs(fence.on_node(state.cwd.path), exist_ok=True)
             rebuild.change_directory(remote, self.roots.path(state.cwd), fence)
-            remote.give(self._windows.buffer.fd, WINDOWS_FD)
+            remote.give(windows.buffer.fd, WINDOWS_FD)
             return filling
 
-        await self._fill(filling := await self._run(prepare))
+        await self._fill(filling := await self._run(prepare), head_start.filled if head_start else ())
         remote.post(Call.CLOSE, WINDOWS_FD)
         return filling
 
-    async def _fill(self, filling: Filling) -> None:
+    async def _fill(self, filling: Filling, filled: Container[int] = ()) -> None:
         """A chunk that is at hand needs no turn to fetch, or a few processes would hold all of those."""
         turns, pages = asyncio.Semaphore(_FILLS_A_PROCESS), self.context.pages
 
@@ -334,7 +351,8 @@ class Restoration:
                 async with turns, self._filling:
                     await self._run(filling.fill, index, chunk)
 
-        await for_each(range(len(filling.chunks)), fill, _CHUNKS_AT_ONCE_A_PROCESS)
+        lacking = [index for index in range(len(filling.chunks)) if index not in filled]
+        await for_each(lacking, fill, _CHUNKS_AT_ONCE_A_PROCESS)
         await self._run(filling.check)
 
 

@@ -134,6 +134,7 @@ class NodeIncarnation:
             break_off=self._break_here,
             software_reader=self._source,
             pages=self._pages,
+            announce_image=announcer.note_image,
             avoid_site=lambda reason: self.break_off(reason, FileLacking),
             need_whole_cells=lambda text: self.break_off(text, NeedsWholeCells),
             note=self._note,

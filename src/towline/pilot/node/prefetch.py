@@ -2,7 +2,8 @@
 
 A cut's root is written last. So while it is being written, each new node asks the old ones for the names of its ranks'
 chunks, and fetches each as it reaches its site. A chunk waits in the memory that its rank is about to take, for as long
-as the early launch lasts, and is freed as the rank is filled from it. What the root does not name is dropped.
+as the early launch lasts, and is freed as the rank is filled from it. For a large rank that begins before the root
+(`image/head_starts.py`). What the root does not name is dropped.
 
 A restore at a site that has no copy of the checkpoint asks for one of its own chunks, and reads them as they arrive.
 """
@@ -18,7 +19,7 @@ from towline.net.channel import Channel
 from towline.net.link import Link
 from towline.pilot.node.arrivals import Arrivals
 from towline.protocol.base import Digest
-from towline.protocol.gang import AwaitChunks, Coming
+from towline.protocol.gang import AwaitChunks, Coming, ComingImage
 from towline.store.api import Data, StoreError
 from towline.store.carrying import Cargo
 from towline.store.reader import NearestReader
@@ -34,7 +35,7 @@ class Announcer:
 
     def __init__(self, slot_of: Callable[[int], int]) -> None:
         self._slot_of = slot_of
-        self._written: list[tuple[int, Digest]] = []  # each with its slot
+        self._written: list[tuple[int, Digest | ComingImage]] = []  # each with its slot
         self._changed = Wakeup()
 
     def forget(self) -> None:
@@ -42,6 +43,10 @@ class Announcer:
 
     def note(self, process: int, digest: Digest) -> None:
         self._written.append((self._slot_of(process), digest))
+        self._changed.notify()
+
+    def note_image(self, process: int, payload: bytes) -> None:
+        self._written.append((slot := self._slot_of(process), ComingImage(slot=slot, process=process, payload=payload)))
         self._changed.notify()
 
     async def serve(self, _: int, link: Link) -> None:
@@ -56,15 +61,19 @@ class Announcer:
             await tasks.close()
 
     async def _tell(self, channel: Channel, slots: set[int]) -> None:
-        def untold() -> list[tuple[int, Digest]]:
+        def untold() -> list[tuple[int, Digest | ComingImage]]:
             return self._written[count if self._written is told_of else 0 :]
 
         told_of, count = self._written, 0
         with contextlib.suppress(OSError):
             while await self._changed.until(untold):
-                if chunks := [digest for slot, digest in untold() if slot in slots]:
-                    channel.send(Coming(chunks=chunks))
+                news = [each for slot, each in untold() if slot in slots]
                 told_of, count = self._written, len(self._written)
+                if chunks := [each for each in news if isinstance(each, str)]:
+                    channel.send(Coming(chunks=chunks))
+                for image in (each for each in news if isinstance(each, ComingImage)):
+                    await channel.drain()
+                    channel.send(Coming(chunks=[], image=image))
                 await channel.drain()
 
 
@@ -83,6 +92,8 @@ class PageChunks:
         self._freed = Wakeup()
         self._bringers = 0
         self._has_root = asyncio.Event()
+        self._images: dict[int, ComingImage | None] = {}  # by process. None once it has been given out
+        self._news = Wakeup()  # for those who fill before the root
 
     async def learn_from(self, dial: Callable[[], Awaitable[Link]], slots: list[int]) -> None:
         """From the `Announcer` of one old node, until the root is known."""
@@ -90,13 +101,38 @@ class PageChunks:
         def note(_: Channel, coming: Coming) -> None:
             if not self._has_root.is_set() and len(self._wanted) < _MOST_COMING:
                 self._add(coming.chunks)
+                if coming.image:
+                    self._images.setdefault(coming.image.process, coming.image)
+                    self._news.notify()
 
         with contextlib.suppress(OSError), contextlib.closing(Channel(await dial(), Coming, note)) as channel:
             channel.send(AwaitChunks(slots=slots))
             await self._has_root.wait()
 
-    def expect_only(self, chunks: Sequence[Sequence[Digest]]) -> None:
+    async def next_image(self) -> ComingImage | None:
+        await self._news.until(lambda: self._has_root.is_set() or any(self._images.values()))
+        if self._has_root.is_set():
+            return None
+        image = next(filter(None, self._images.values()))
+        self._images[image.process] = None
+        return image
+
+    async def take_early(self, chunk: Digest, size_bytes: int) -> Data | None:
+        """The pages count as if the chunk were still here, so a cut that fails leaves no more behind than it would."""
+        await self._news.until(lambda: self._has_root.is_set() or not self._is_lacking(chunk))
+        if self._has_root.is_set() or self._cargo.is_full or (data := self.take(chunk)) is None:
+            return None
+        self._cargo.spent_bytes += size_bytes
+        return data
+
+    def _stop_reading_ahead(self) -> None:
         self._has_root.set()
+        self._images.clear()
+        self._cargo.spent_bytes = 0
+        self._news.notify()
+
+    def expect_only(self, chunks: Sequence[Sequence[Digest]]) -> None:
+        self._stop_reading_ahead()
         needed = {chunk for each in chunks for chunk in each}
         self._wanted &= needed
         self._cargo.keep_only(needed)
@@ -125,6 +161,7 @@ class PageChunks:
         try:
             while self._coming:
                 await self._bring(self._coming.popitem(last=False)[0])
+                self._news.notify()
         finally:
             self._bringers -= 1
 
@@ -179,7 +216,7 @@ class PageChunks:
         self._cargo.stop()
 
     def free(self) -> None:
-        self._has_root.set()
+        self._stop_reading_ahead()
         self._wanted.clear()
         self._cargo.empty()
         self._freed.notify()

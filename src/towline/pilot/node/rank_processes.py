@@ -98,6 +98,8 @@ class RankProcesses:
         self._cores = {slot: list(itertools.islice(free_cores, self._spec.size_at(slot).cores)) for slot in slots}
         roots = {**files.roots, **({"bundle": bundle} if bundle else {})}
         self.processes: Ranks = Processes(context, roots, files, steps.step_of)
+        if context.launch.early:
+            self.processes.fill_ahead(lambda slot, pid: claim.bind(pid, self._cores.get(slot, ())))
         if any(each.step.is_serial and each.processes for each in steps):
             prepare_serial_steps(context)
         self._stdin = bundle / "stdin" if bundle else Path(os.devnull)  # what was piped to `towline run`, if anything
