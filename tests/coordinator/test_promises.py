@@ -353,6 +353,19 @@ def test_a_failover_in_the_middle_of_a_move_leaves_no_job_parked():
     assert scene.record(job).outcome == "completed"
 
 
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_a_new_leader_finishes_the_rescue_that_it_inherits_and_knows_how_far_the_job_has_come(seed):
+    scene = Scene(seed=seed, wall_limit_s=200.0)
+    job = scene.submit(steps=300, checkpoint_every_s=1000)
+    scene.until(lambda: (ranks := scene.record(job).incarnation) and ranks.stay_parked, step_s=0.005)
+    scene.faults.strike("election")
+    scene.until(lambda: scene.record(job).epoch > 1)
+    record = scene.record(job)
+    assert len(record.checkpoints) == 1 and 180 < record.progress_s < 200
+    assert "its pilot was about to end" in str(scene.story(job))
+    scene.settle()
+
+
 def test_a_restore_that_keeps_failing_on_healthy_pilots_fails_the_job(monkeypatch):
     scene = Scene()
     job = scene.submit()

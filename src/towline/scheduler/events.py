@@ -192,6 +192,7 @@ class CutCommitted(Record):
     job: JobId
     cut: int
     sites: list[str]
+    progress_s: float | None = None  # an estimate, if the scheduler has not been told of the cut
 
 
 class TransferProgressed(Record):

@@ -150,7 +150,8 @@ class Checkpoints:
             active.cut_problem = None
         candidate = job.candidates[-1]
         if (request := self._answered(job, report.cut)) is None:
-            return self.announce_found(job, candidate)
+            self.announce_found(job, candidate)
+            return self._finish_inherited_rescue(job, report)
         progress = self._progress_of(job, candidate)
         progress.announced = True
         if active and active.placed_cut and active.placed_cut[0] == report.cut:
@@ -195,6 +196,16 @@ class Checkpoints:
             return
         pilots = filter(None, (context.tables.pilots.get(node.pilot) for node in incarnation.nodes))
         if report.is_under_notice or any((pilot.deadline_at or inf) <= context.unix_s for pilot in pilots):
+            context.apply(job, events.StopWanted(Displaced("its pilot was about to end")))
+
+    def _finish_inherited_rescue(self, job: Job, report: CutStored) -> None:
+        """This leader's scheduler would cut the job again, too late and just when others need the storage."""
+        context, active = self._context, self._incarnations.active.get(job.id)
+        if not (active and job.is_live and active.inherited_rescue == report.cut == active.incarnation.asked_cut):
+            return
+        soon_at = context.unix_s + context.timing.lease_s + 2 * report.store_s
+        pilots = filter(None, map(context.tables.pilots.get, active.incarnation.pilots))
+        if not job.is_terminating and any((pilot.deadline_at or inf) <= soon_at for pilot in pilots):
             context.apply(job, events.StopWanted(Displaced("its pilot was about to end")))
 
     def _adopt(self, job: Job, cut: int, stored_at: list[str]) -> None:
@@ -303,7 +314,11 @@ class Checkpoints:
     def _count(self, job: Job, candidate: Candidate, copying: Copying) -> None:
         context, sites = self._context, sorted(copying.done)
         self._replication.record(copying)
-        context.tell(news.CutCommitted(job=job.id, cut=candidate.cut, sites=sites))
+        committed = news.CutCommitted(job=job.id, cut=candidate.cut, sites=sites)
+        if job.incarnation and not self._progress_of(job, candidate).announced:
+            guess_s = job.progress_s + _work_s(job, candidate) / job.incarnation.slowdown
+            committed.progress_s = candidate.progress_s or guess_s
+        context.tell(committed)
         progress_s = context.scheduler.progress_s(job.id)  # 0 for a job that is ending, which the scheduler forgets
         context.apply(job, events.CutCounted(candidate.cut, sites, progress_s, context.deployment.copies == 1))
         context.promise(job.id)

@@ -31,6 +31,7 @@ from towline.protocol.base import Incarnation, JobId, PilotId
 from towline.protocol.causes import CutProblem, NetworkFault, Node, NodeUnavailable, OutputNotStored, PilotEnded, Stall
 from towline.protocol.orders import Paced, Profile, Stop
 from towline.protocol.timeline import RunSpan
+from towline.protocol.transfers import Urgency
 from towline.scheduler import events as news
 from towline.scheduler.instructions import PlaceJob
 
@@ -60,6 +61,7 @@ class Active:
     cut_problem: CutProblem | None = None  # why its last cut failed
     ask_again_s: float = 0.0  # for a cut that a user waits for
     placed_cut: tuple[int, Place] | None = None  # the newest that this leader's planner has given a place
+    inherited_rescue: int | None = None  # the cut after which an earlier leader meant to stop it
 
     @property
     def place_of_cut(self) -> Place:
@@ -95,6 +97,8 @@ class Incarnations:
             found = news.JobFound(job=job.id, shares=shares, started=incarnation.started_at is not None, age_s=age_s)
             found.lent_ago_s = context.inherited_age_s(incarnation.placed_at) if incarnation.on_loan else None
             found.is_being_saved = incarnation.is_being_cut and incarnation.stay_parked
+            if found.is_being_saved and incarnation.urgency == Urgency.RESCUE:
+                active.inherited_rescue = incarnation.asked_cut
             context.tell(found)
             self._blame.note_running(job)
         if job.ranks == "stopping":

@@ -164,7 +164,7 @@ class Transfers:
                 self.copies.offer(job)
 
     def _guessed_progress_s(self, job: Job) -> float:
-        return (job.cuts.saved_s + job.done_s(self._state.now_s)) / 2
+        return max((job.cuts.saved_s + job.done_s(self._state.now_s)) / 2, job.cuts.inherited_s)
 
     def committed(self, job: Job, event: events.CutCommitted) -> None:
         state, cuts = self._state, job.cuts
@@ -178,6 +178,11 @@ class Transfers:
             cuts.saved_bytes = max(cuts.saved_bytes, cut.written_bytes)
             cuts.saved_cut_s = max(cuts.saved_cut_s, cut.asked_s)
             self._drop(job, cut)
+        if event.progress_s is not None and job.phase == "running":
+            cuts.saved_s = max(cuts.saved_s, min(event.progress_s, job.done_s(state.now_s)))
+        elif event.progress_s is not None:
+            cuts.saved_s = max(cuts.saved_s, event.progress_s)
+            job.progress.base_s = cuts.stored_s
         cuts.former_sites.update(cuts.checkpoint_sites)
         cuts.checkpoint_sites, job.wait.ready_s = holders, state.now_s
         if job.departure and last and last.number == event.cut:
