@@ -35,6 +35,9 @@ class Wire:
     def received_bytes(self) -> int:
         return 0
 
+    def waits_for_card(self) -> bool:
+        return False
+
     def close(self) -> None:
         self.is_closed = True
         self._sock.close()

@@ -55,6 +55,9 @@ class Card:
     def __init__(self, mb_s):
         self.mb_s, self._lock = mb_s, asyncio.Lock()
 
+    def is_busy(self):
+        return self._lock.locked()
+
     async def carry(self, size_bytes):
         async with self._lock:
             await asyncio.sleep(size_bytes / MB / self.mb_s)
@@ -162,9 +165,10 @@ class Site:
             kind, left = Kind.REPEAT if is_repeat else Kind.USUAL, priority.after(clock.now_s() - began_s)
             return server.take(name, urgency, left, len(chunks) * CHUNK, card, kind, turn)
 
-        async def await_turn(server, turn):
+        async def await_turn(server, turn, fills_card):
             await asyncio.sleep(0.001)
             transfer = server.line.write(Hold(name), urgency, priority.after(clock.now_s() - began_s))
+            transfer.fills_card |= fills_card
             bytes_s = await server.intake.keep_turn(transfer, turn)
             await asyncio.sleep(0.001)
             if server.is_dead:
@@ -175,7 +179,7 @@ class Site:
             await asyncio.sleep(0.001)
             server.intake.drop_turn(turn)
 
-        calls = SimpleNamespace(put_at=put_at, await_turn=await_turn, leave_turn=leave_turn)
+        calls = SimpleNamespace(put_at=put_at, await_turn=await_turn, leave_turn=leave_turn, has_backlog=card.is_busy)
         writer, blocks = streams.Streams(fleet, "a", calls), iter(range(mb * MB // CHUNK))
 
         async def store():

@@ -169,6 +169,13 @@ def test_the_most_urgent_copy_ends_first_and_one_with_a_stuck_source_holds_up_no
     assert sites.ended_s[pulls[-1]] < 1.5 * 56 * MAX_CHUNK_BYTES / (7 * CARD)
 
 
+def test_cuts_that_are_being_written_share_the_hosts_and_a_stored_one_passes_them(sites):
+    offered = [sites.want(80, offered=Hold(name, 1, 1)) for name in "abc"]
+    stored = sites.want(40)
+    last_s = sites.run()
+    assert sites.ended_s[stored] < 0.25 * last_s and all(sites.ended_s[want] > 0.8 * last_s for want in offered)
+
+
 def test_a_shared_chunk_is_fetched_once_and_does_not_wait_for_the_copy_that_wanted_it_first(sites):
     periodic = sites.want(200, Urgency.PERIODIC)
     sites.run(until_s=1)

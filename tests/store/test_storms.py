@@ -114,3 +114,25 @@ def test_few_bodies_are_read_ahead_of_a_disk_that_hangs(simulate):
         assert sum(each.done_bytes for each in read) < 600 * MB
 
     simulate(site.run(look()))
+
+
+def ends_s(simulate, servers, members, node_mb_s, due_in_s):
+    """Of cuts of 64 MB, through servers of 10 MB/s."""
+    site = Site(servers, 10)
+    cuts = (site.cut(str(at), 64, node_mb_s, worth_s=100 + at, due_in_s=due_in_s) for at in range(members))
+    return sorted(simulate(site.run(*cuts)).values())
+
+
+@pytest.mark.parametrize(("servers", "members", "node_mb_s"), [(8, 12, 10), (8, 16, 10), (8, 36, 10), (4, 13, 5)])
+def test_slow_nodes_with_time_to_spare_keep_the_servers_busy_to_the_end(simulate, servers, members, node_mb_s):
+    least_s = members * 64 / (servers * 10)
+    assert ends_s(simulate, servers, members, node_mb_s, 2 * least_s)[-1] < 1.22 * least_s
+
+
+def test_slow_nodes_go_in_order_if_there_is_no_time_for_all(simulate):
+    assert sum(end_s < 12 for end_s in ends_s(simulate, 8, 16, 10, 12)) >= 7
+
+
+def test_fast_nodes_go_in_order_however_much_time_there_is(simulate):
+    first_s, *_, last_s = ends_s(simulate, 3, 4, 1000, 100)
+    assert first_s < 0.35 * last_s

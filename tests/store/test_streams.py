@@ -61,7 +61,10 @@ class Site:
     def is_slow_or_hung(self, host):
         return host.is_hung()
 
-    async def await_turn(self, host, turn):
+    def has_backlog(self):
+        return False
+
+    async def await_turn(self, host, turn, fills_card):
         host.turns.add(turn)
         await host.is_free.wait()
         if isinstance(host.bytes_s, StoreError):

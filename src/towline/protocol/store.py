@@ -166,6 +166,7 @@ class AwaitTurn(Message):
     hold: Hold
     urgency: Urgency
     priority: Priority
+    fills_card: bool = False  # the write has filled its node's own card
 
 
 class LeaveTurn(Message):

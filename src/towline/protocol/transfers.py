@@ -46,6 +46,7 @@ class Tally(msgspec.Struct, array_like=True):
     done_bytes: _Count = 0
     under_way: _Count = 0  # requests, or nodes that write to a shared file system
     waiting: _Count = 0  # for their turn
+    fills_card: bool = False  # as in `AwaitTurn`
 
 
 class Tallies(msgspec.Struct, array_like=True):

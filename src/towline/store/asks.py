@@ -27,7 +27,8 @@ _REMEMBERED_S = 20.0
 class Calls(Protocol):
     """The requests of a write."""
 
-    async def await_turn(self, server: Server, turn: str) -> float: ...
+    def has_backlog(self) -> bool: ...
+    async def await_turn(self, server: Server, turn: str, fills_card: bool) -> float: ...
     async def leave_turn(self, server: Server, turn: str) -> None: ...
     async def put_at(self, server: Server, chunks: Chunks, is_repeat: bool = False, turn: str = "") -> None: ...
 
@@ -63,13 +64,13 @@ class Asks:
     def count_prompt(self) -> int:
         return sum(now_s() < ask.began_s + _PROMPT_S for ask in self._open.values())
 
-    def add(self, server: Server) -> None:
+    def add(self, server: Server, fills_card: bool) -> None:
         turn = secrets.token_hex(8)
-        self._open[server] = _Ask(turn, now_s(), self._background.start(self._await_turn(server, turn)))
+        self._open[server] = _Ask(turn, now_s(), self._background.start(self._await_turn(server, turn, fills_card)))
 
-    async def _await_turn(self, server: Server, turn: str) -> None:
+    async def _await_turn(self, server: Server, turn: str, fills_card: bool) -> None:
         try:
-            bytes_s = await self._calls.await_turn(server, turn)
+            bytes_s = await self._calls.await_turn(server, turn, fills_card)
         except StoreError as error:
             del self._open[server]
             return self._note_failure(server, StoreError(str(error), error.code))

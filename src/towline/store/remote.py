@@ -90,6 +90,7 @@ class Server:
         self._copies_cross_link = me.role in ("store", "proxy") and me.site in server_list.addresses.keys() - {site}
         self._pools: dict[Bulk, Connections] = {}
         self._used_until_s = weakref.WeakKeyDictionary[Wire, float]()  # of the roundabout streams
+        self.near_wires = weakref.WeakSet[Wire]()  # a node's streams to a server of its own site
         ends = [each for name, each in network.deployment.sites.items() if name in (site, network.identity.site)]
         has_other_gateway = any(len(end.gateways) > 1 for end in ends)
         pace = functools.partial(Pace, has_other_gateway=has_other_gateway, is_pinned=network.is_pinned(self.endpoint))
@@ -251,6 +252,7 @@ class Server:
             self._used_until_s[wire] = now_s() + _ROUNDABOUT_S
         if (self._network.identity.role, self._network.identity.site) == ("proxy", self.site):
             wire.yield_on_loss()
+            self.near_wires.add(wire)
         return wire
 
     def _give_back(self, connections: Connections, wire: Wire, *, is_slow: bool = False) -> None:

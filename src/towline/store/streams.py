@@ -2,7 +2,7 @@
 
 - The more a node writes, the more servers it uses. One that proves far slower than the others gives way to a new one.
 - Where there is a choice, blocks are sent only once a server has given a turn (`asks.py`). While the turns are late,
-  twice as many servers are asked.
+  twice as many servers are asked. A node whose own card is full takes only two turns at a time (`own_card.py`).
 - A server that has nothing left to take repeats a request that is late elsewhere. The first answer counts.
 - So a chunk may end up on any server, or on two. A block fails only once every server has refused it.
 
@@ -22,6 +22,7 @@ from towline.store.api import MAX_CHUNK_BYTES, StoreError
 from towline.store.asks import Asks, Calls
 from towline.store.fleet import Fleet, worst
 from towline.store.hangs import until_hung
+from towline.store.own_card import OwnCard
 from towline.store.remote import Server
 from towline.store.wire import MAX_REQUEST_MESSAGES, Chunks
 
@@ -33,6 +34,7 @@ _LEAST_BYTES = MAX_CHUNK_BYTES  # that it may carry all the same
 _TELLING_BYTES = 256 << 10  # a smaller request says little of a server's pace
 _PROMPT_DEPTH = 3  # requests at once, for a server that answers within that time and would idle between them
 _LEAST_DEPTH = 2
+_FILLING_REQUESTS = 2  # at once, while the node's own card is full
 _LEAST_SLOW_S = 0.5
 _LEAST_LATE_S, _TIMES_LATE = 1.0, 2
 _SURELY_STUCK_S = 4.0
@@ -89,6 +91,7 @@ class Streams:
     def __init__(self, fleet: Fleet, site: str, calls: Calls) -> None:
         self._fleet, self._site, self._calls = fleet, site, calls
         self._asks = Asks(calls, fleet.background, self._use_turn, self._note_no_turn)
+        self._card = OwnCard(calls.has_backlog, self._advance)
         self._stored_bytes = 0
         self._waiting: deque[_Block] = deque()  # bounded by the callers
         self._requests: dict[_Request, asyncio.Task[StoreError | None]] = {}
@@ -131,6 +134,7 @@ class Streams:
             self._send_further(block, servers)
         for server in [server for server in few if server in well and not (self._count_at(server) or self._waiting)]:
             self._repeat_at(server)
+        self._card.watch(len(few) > 1 and bool(self._waiting and self._requests))
         if self._timer:
             self._timer.cancel()
         if self._waiting or (self._requests and len(servers) > 1):
@@ -162,13 +166,14 @@ class Streams:
                 and any(self._may_take(server, block) for block in self._waiting)
             ]
             for server in sorted(able, key=lambda each: (each not in few, self._count_at(each)))[:wanted]:
-                self._asks.add(server)
+                self._asks.add(server, self._card.has_been_full)
 
     def _room_for_requests(self) -> int:
         """One that is stuck does not use the node's card."""
         usual_s = statistics.median_low(each.took_s for each in self._paces.values()) if self._paces else math.inf
         since_s = now_s() - min(max(_LEAST_LATE_S, _TIMES_LATE * usual_s), _SURELY_STUCK_S)
-        return self._asks.most_requests - sum(request.began_s > since_s for request in self._requests)
+        most = _FILLING_REQUESTS if self._card.is_full else self._asks.most_requests
+        return most - sum(request.began_s > since_s for request in self._requests)
 
     def _use_turn(self, server: Server, turn: str) -> None:
         self._drop_ended()

@@ -48,6 +48,8 @@ _PACED_BURST_S = 0.002
 _CATCH_UP_S = 0.004  # a sender that is later than this stays late, rather than send a burst
 _LEAST_PACED_BYTES = 16 << 10
 _RECEIVED = struct.Struct("128xQ")  # tcpi_bytes_received
+_SO_MEMINFO, _QUEUED = 55, struct.Struct("8xI")  # SK_MEMINFO_WMEM_ALLOC
+_LEAST_QUEUED_BYTES = 4 << 10  # more than an acknowledgement
 
 T = TypeVar("T")
 Chunks = dict[Digest, Data]
@@ -126,6 +128,13 @@ class Wire:
         with contextlib.suppress(OSError, struct.error):
             return int(_RECEIVED.unpack(self._sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _RECEIVED.size))[0])
         return 0
+
+    def waits_for_card(self) -> bool:
+        """Whether bytes that TCP has sent are still in this host's own queues."""
+        with contextlib.suppress(OSError, struct.error):
+            queued_bytes = _QUEUED.unpack(self._sock.getsockopt(socket.SOL_SOCKET, _SO_MEMINFO, _QUEUED.size))[0]
+            return self._sock.family != socket.AF_UNIX and queued_bytes >= _LEAST_QUEUED_BYTES
+        return False
 
     def close(self) -> None:
         self.is_closed = True

@@ -261,9 +261,12 @@ class SiteWriter:
         elif missing:
             await self.put_at(server, missing)
 
-    async def await_turn(self, server: Server, turn: str) -> float:
+    def has_backlog(self) -> bool:
+        return any(wire.waits_for_card() for server in self._fleet.servers(self._site) for wire in server.near_wires)
+
+    async def await_turn(self, server: Server, turn: str, fills_card: bool) -> float:
         priority = self._priority.after(now_s() - self._began_s)
-        request = AwaitTurn(turn=turn, hold=self._hold, urgency=self._urgency, priority=priority)
+        request = AwaitTurn(turn=turn, hold=self._hold, urgency=self._urgency, priority=priority, fills_card=fills_card)
         return float(await server.call(request, float))
 
     async def leave_turn(self, server: Server, turn: str) -> None:

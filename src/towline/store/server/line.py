@@ -21,7 +21,7 @@ from towline.protocol.transfers import MAX_TALLIES, Priority, Tallies, Tally, Ur
 from towline.store.api import StoreError
 from towline.store.fleet import Fleet
 from towline.store.remote import Server
-from towline.store.server.ordering import Standing, in_order
+from towline.store.server.ordering import Standing, in_order, served_alike
 
 SMALL_BYTES = 8 << 20
 _COMPARE_S = 0.25
@@ -111,6 +111,7 @@ class Transfer(Standing):
             self.own_bytes if is_own else self.done_bytes,
             self.under_way + sum(share.under_way for share in recent),
             self.waiting + sum(share.waiting for share in recent),
+            self.fills_card,
         )
 
     def take_share(self, sender: str, share: _Share) -> None:
@@ -173,6 +174,8 @@ class Line:
             writes = in_order((each for each in self._live if not each.is_copy), now_s(), self._write_bytes_s())
             for line in writes, in_order((each for each in self._live if each.is_copy), now_s()):
                 self._positions.update((each, at) for at, each in enumerate(line))
+            if alike := served_alike(writes, now_s(), self._write_bytes_s()):
+                self._positions.update(dict.fromkeys(alike, self._positions[alike[-1]]))
         return self._positions[transfer]
 
     def _write_bytes_s(self) -> float:
@@ -212,6 +215,7 @@ class Line:
             transfer.prioritise(tally.urgency, tally.priority)
             self._ordered_s = -math.inf
         transfer.source = tally.source or transfer.source
+        transfer.fills_card |= tally.fills_card
         began_s = now_s() - tally.age_s
         transfer.since_s = began_s if is_from_sums else min(transfer.since_s, began_s)
         return transfer

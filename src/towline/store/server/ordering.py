@@ -7,6 +7,8 @@
 4. When not all rescues can meet their deadlines, those with most to lose for each byte keep their places. The others
    follow, since the estimate may be wrong. For the same reason worth decides between deadlines that are close.
 5. The planner knows nothing of uploads and outputs. Each goes ahead of the first transfer that has more bytes left.
+6. Writes that their nodes' own cards hold back go in rounds, and a last round that is not full would leave the servers
+   idle. So the last two rounds are served alike, if every deadline has time to spare. See `served_alike`.
 """
 
 import itertools
@@ -19,6 +21,7 @@ from towline.protocol.transfers import Urgency
 _NEARLY_DONE = 0.05  # of its size is left
 _AS_SOON = 0.15  # deadlines that differ by less than this share of the time left are taken as one
 _MARGIN = 1.2  # a rescue lets a less valuable one pass only if it would still be on time at a rate this much lower
+_LAST_ROUNDS, _AMPLE = 3, 1.4
 
 
 @dataclass(eq=False)
@@ -32,6 +35,7 @@ class Standing:
     worth_s: float = 0.0
     size_bytes: int = 0  # 0 if nobody knows
     done_bytes: int = 0
+    fills_card: bool = False  # that of one of its nodes, at some time
 
     @property
     def left_bytes(self) -> float:
@@ -92,3 +96,14 @@ def in_order(transfers: Iterable[Standing], now_s: float, bytes_s: float = 0.0) 
     """`bytes_s` is the rate that they share, or 0 if it is not known."""
     classes = itertools.groupby(sorted(transfers, key=lambda each: each.urgency), lambda each: each.urgency)
     return [each for _, peers in classes for each in _within_urgency(list(peers), now_s, bytes_s or math.inf)]
+
+
+def served_alike(line: list[Standing], now_s: float, bytes_s: float) -> list[Standing]:
+    """Those at the head of a line that share one place in it."""
+    peers = [each for each in line if each.urgency == line[0].urgency <= Urgency.MOVE and each.is_planned]
+    left_bytes = sum(each.left_bytes for each in peers)
+    held_back = [each.size_bytes for each in peers if each.fills_card]
+    if len(held_back) < 2 or left_bytes > _LAST_ROUNDS * sum(held_back):
+        return []
+    has_time = _AMPLE * left_bytes <= bytes_s * (min(each.due_s for each in peers) - now_s)
+    return [each for each in peers if has_time and not each.is_nearly_done]

@@ -345,6 +345,7 @@ class Requests:
                 return await self._file_system.watch(transfer, request.node, request.is_paused, request.wrote_bytes)
             case AwaitTurn():
                 transfer = self._line.write(request.hold, request.urgency, request.priority)
+                transfer.fills_card |= request.fills_card
                 return await self._intake.keep_turn(transfer, (peer, request.turn))
             case LeaveTurn():
                 self._intake.drop_turn((peer, request.turn))

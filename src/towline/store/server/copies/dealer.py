@@ -1,6 +1,8 @@
 """Decides which of a site's servers fetches which chunks from which source, and when. It makes no calls.
 
-1. Wants are served in the order of the site's line. One whose sources are busy holds up nobody.
+1. Wants are served in the order of the site's line. One whose sources are busy holds up nobody. Cuts that are
+   still being written come last in their urgency, the one with most waiting first. Otherwise the last in line would get
+   all of its chunks at the end, faster than its new nodes can read them.
 2. A fetch needs a free place at its source and at its target (`loads.py`), so each host carries what it can.
 3. A source keeps to two targets while those keep up, which takes few connections.
 4. A chunk belongs to no copy. Whichever want comes first fetches it, and it then counts for all.
@@ -48,6 +50,11 @@ def nearness(source: Server, target: Server, sources: int, targets: int) -> int:
 def _outranks(want: Want, share: Share) -> bool:
     """Whether gateways would hold that fetch back for one of this want's. They know only whether somebody waits."""
     return want.transfer.urgency <= Urgency.MOVE < share.urgency
+
+
+def _order(want: Want) -> tuple[int, ...]:
+    urgency, position = want.transfer.rank
+    return (urgency, 1, -want.queued_bytes, position) if want.offered else (urgency, 0, position, -want.are_manifests)
 
 
 def _is_in_trouble(server: Server) -> bool:
@@ -150,9 +157,7 @@ class Dealer:
         behind = self._behind()
         saturated: dict[int, set[Server]] = defaultdict(set)  # by urgency: the sources that can be dealt no more
 
-        for want in sorted(
-            self.wants, key=lambda each: (each.transfer.rank, not each.are_manifests, bool(each.offered))
-        ):
+        for want in sorted(self.wants, key=_order):
             if want.refusals and want.refusals.keys() >= health.keys():
                 want.failure = worst([error for _, error in want.refusals.values()])
                 want.changed.notify()
