@@ -28,3 +28,11 @@ A model that wrote none of these changes read their diffs. The verdicts are mode
 | [The Go tool](go-tool-after-a-move.md) | Its successor requires that the cut be refused, which is today's behaviour. No test moves such a program any more. |
 
 The changes in [tests of guesses that became rules](silent-results-since-deaa6be6.md) and of [cells](cells-since-deaa6be6.md) follow changed behaviour and inject no faults. Apart from those above, they were not read.
+
+## New changes
+
+| Change | Verdict |
+|---|---|
+| [Two voters](two-voters.md): the wait's message, and the known issue | As strict. The fixed case is now a test that must pass. |
+| The same: a simulated agent with an older state has an empty mark | Narrower than a real disk, which would bring an older mark. The manual excludes that only beside an older disk at the coordinator, and the rest is left to `voters.py`. The campaigns with a lone coordinator rewind real agents' disks. |
+| The same: `TOWLINE_POLLS_ONLY` in the stand-ins' tests | The same assertions, but most tests of the stand-ins no longer run with the default, in which files also come back in the background. |
