@@ -28,15 +28,16 @@ _LOSS = """table ip loss { chain in { type filter hook input priority 0
 
 
 def crowded_faults(directory, seed, faults, look=look_at_disks, more_strikes=()):
-    """Each rank has 6 to 10 MB and is cut every 2 s. Every fourth fault empties a site, and then hits a server.
+    """Most ranks have 6 to 10 MB and are cut every 2 s. Every fourth fault empties a site and hits a server.
 
     Odd seeds have a lone coordinator. With one seed in three, nodes write their site's storage themselves.
     """
     luck = random.Random(seed)
     shapes = [
         Shape(ranks, luck.randrange(10**6), 400, ballast_kb=luck.randrange(6000, 10000), checkpoint_every="2s")
-        for ranks in (2, 3, 4, 5)
+        for ranks in (2, 3, 5)
     ]
+    shapes.append(Shape(2, seed, 400, ballast_kb=40_000, checkpoint_every="10s"))  # a move fills such ranks early
     stores, card_bytes_s = luck.choice([3, 4, 6]), luck.uniform(6e6, 15e6)
     rates = {"node_bytes_s": 2 * card_bytes_s, "storage_bytes_s": stores * card_bytes_s}
     sites = [site(name, slots_per_node=2, node_limit=4, wall_limit_s=120, notice_s=6.0, **rates) for name in SITES]
