@@ -36,3 +36,6 @@ The changes in [tests of guesses that became rules](silent-results-since-deaa6be
 | [Two voters](two-voters.md): the wait's message, and the known issue | As strict. The fixed case is now a test that must pass. |
 | The same: a simulated agent with an older state has an empty mark | Narrower than a real disk, which would bring an older mark. The manual excludes that only beside an older disk at the coordinator, and the rest is left to `voters.py`. The campaigns with a lone coordinator rewind real agents' disks. |
 | The same: `TOWLINE_POLLS_ONLY` in the stand-ins' tests | The same assertions, but most tests of the stand-ins no longer run with the default, in which files also come back in the background. |
+| [Access times and matching](access-times-and-matching.md) | The times are stricter again: the excuse above is gone. The broken build is as strict, and so are the tests of earlier levels. |
+| [Asking for turns](asking-for-turns.md) | As strict: the counts are still exact, and the slow server is left for one other. |
+| [Head starts](head-starts.md) | A little looser. The ranks' parent and the router can supply most of the awaited growth, so that test may no longer meet a full cache. Its result is compared as before. |
