@@ -140,6 +140,16 @@ def test_uneven_targets_each_carry_what_they_can(sites, seed):
     assert sites.run() < 1.3 * 400 * MAX_CHUNK_BYTES / sum(target.bytes_s for target in sites.hosts["b"])
 
 
+@pytest.mark.parametrize("pause_s", [5, 15, 40])
+def test_a_target_that_was_slow_is_not_tried_again_with_the_last_pieces(sites, pause_s):
+    (slow := sites.hosts["b"][3]).bytes_s /= 5
+    sites.want(100)
+    sites.now_s, sites.dealt = sites.run() + pause_s, []
+    sites.want(8)
+    sites.run()
+    assert slow not in {share.target for share in sites.dealt}
+
+
 @pytest.mark.parametrize("share", [0.0, 0.01])
 def test_the_last_pieces_of_a_target_that_has_slowed_down_are_repeated(sites, share):
     sites.want(256)

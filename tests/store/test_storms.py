@@ -97,6 +97,14 @@ def test_a_turn_that_is_not_used_passes_to_the_next(simulate, ending, most_s):
     simulate(wait_behind_others())
 
 
+@pytest.mark.parametrize(("mb_s", "is_slow"), [(5, True), (200, False)])
+def test_only_a_slow_server_shrinks_the_buffers_of_bodies_that_have_turns(simulate, mb_s, is_slow):
+    intake = (site := Site(2, mb_s)).servers[0].intake
+    assert intake.needs_small_buffer("") and not intake.needs_small_buffer("turn")
+    simulate(site.run(*(site.cut(name, 4 * mb_s) for name in "abc")))
+    assert intake.needs_small_buffer("") == intake.needs_small_buffer("turn") == is_slow
+
+
 def test_all_parts_of_a_request_count_as_progress(simulate):
     site = Site(1, 100)
     simulate(site.run(site.cut("a", 400)))

@@ -92,7 +92,7 @@ class Streams:
         self._fleet, self._site, self._calls = fleet, site, calls
         self._asks = Asks(calls, fleet.background, self._use_turn, self._note_no_turn)
         self._card = OwnCard(calls.has_backlog, self._advance)
-        self._stored_bytes = 0
+        self._stored_bytes, self._last_request_blocks = 0, 1
         self._waiting: deque[_Block] = deque()  # bounded by the callers
         self._requests: dict[_Request, asyncio.Task[StoreError | None]] = {}
         self._offered_bytes, self._began_s = 0, now_s()
@@ -156,8 +156,8 @@ class Streams:
 
     def _ask_for_turns(self, few: list[Server], more: list[Server]) -> None:
         self._asks.keep_only(more)
-        prompt = self._asks.count_prompt()
-        if (wanted := min(self._room_for_requests(), len(self._waiting)) - prompt) > 0:
+        prompt, needed = self._asks.count_prompt(), math.ceil(len(self._waiting) / self._last_request_blocks)
+        if (wanted := min(self._room_for_requests(), needed) - prompt) > 0:
             able = [
                 server
                 for server in (few if prompt == len(self._asks) else more)
@@ -260,6 +260,7 @@ class Streams:
         if not blocks:
             return
         request = _Request(server, blocks, now_s(), self._stored_bytes, is_repeat, turn)
+        self._last_request_blocks = len(blocks)
         for block in blocks:
             block.sent_to.add(server)
         self._requests[request] = task = self._fleet.background.start(self._serve(request))

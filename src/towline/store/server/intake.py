@@ -30,6 +30,7 @@ _HARMLESS_S = 0.05  # as many are read anyway as would each bring a chunk in thi
 _PIECE_S, _LEAST_PIECE_BYTES = 0.02, 64 << 10
 _ROUND_S, _LONGEST_ROUND_S, _ROUND_BYTES_A_PLACE = 0.3, 1.5, 1 << 20
 _MEMORY_S = 2.0  # of the rate, and of the number of places once nobody waits
+_FAST_BYTES_S = 30e6  # a small buffer holds a stream to this where a round trip takes 10 ms, as between busy machines
 _RATE_TOLD_S = 20.0  # for so long after it was measured
 _READY_BODIES = 2
 _DISK_DELAY_S = 0.15
@@ -63,11 +64,15 @@ class Intake(Places[Body]):
         self._ready_bytes = 0  # of the bodies that wait for the disk
         self._paused: set[Body] = set()
         self._kept: dict[Hashable, tuple[Body, asyncio.TimerHandle]] = {}  # by turn
-        self._rate_noted_s = -math.inf
+        self._rate_noted_s, self._best_bytes_s = -math.inf, 0.0
         self._received_bytes = self._looked_bytes = 0
         self._is_card_busy = False
         self._looked_s, self._had_rivals = -math.inf, False
         self._begin_burst()
+
+    def needs_small_buffer(self, turn: str) -> bool:
+        """A stream then keeps it for good. So a body with a turn gets one only once the server has proved slow."""
+        return self._best_bytes_s < _FAST_BYTES_S and (not turn or self._rate_noted_s > -math.inf)
 
     async def keep_turn(self, transfer: Transfer, turn: Hashable) -> float:
         """Returns once the turn has come, with the server's rate if that is known."""
@@ -223,6 +228,7 @@ class Intake(Places[Body]):
         elif (self._has_rivals() and self._had_rivals) or bytes_s > self.bytes_s:
             self._measured_s = min(self._measured_s + now - looked_s, _MEMORY_S)
             self.bytes_s += (bytes_s - self.bytes_s) * (now - looked_s) / self._measured_s
+            self._best_bytes_s = max(self._best_bytes_s, self.bytes_s)
             self._rate_noted_s = now if self._had_rivals else self._rate_noted_s
             self._harmless = self.bytes_s * _HARMLESS_S / MAX_CHUNK_BYTES if self._had_rivals else self._harmless
         self._is_card_busy = 2 * bytes_s > self.bytes_s

@@ -204,7 +204,6 @@ class Requests:
         most_bytes = MAX_LEADER_HEADER_BYTES if link.peer.role == "coordinator" else MAX_HEADER_BYTES
         with contextlib.closing(Wire(link, most_bytes, self._disk_state)) as wire, contextlib.suppress(OSError):
             if (link.peer.role, link.peer.site) == ("proxy", self._site):
-                wire.keep_senders_back()
                 wire.yield_on_loss()
             while True:
                 header = await wire.next_request(2 * KEPT_S)
@@ -259,6 +258,12 @@ class Requests:
             is_small = sum(header.sizes) < BULK_BYTES and not header.is_part
             kind = Kind.SMALL if is_small else Kind.REPEAT if request.is_repeat else Kind.USUAL
             if wire.peer.site == self._site:
+                if (
+                    wire.peer.role == "proxy"
+                    and isinstance(wire, Wire)
+                    and self._intake.needs_small_buffer(request.turn)
+                ):
+                    wire.keep_senders_back()
                 async with self._intake.receiving(transfer, kind, wire, header, (wire.peer, request.turn)) as chunks:
                     yield chunks
                 return

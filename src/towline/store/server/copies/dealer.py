@@ -33,6 +33,7 @@ _SMALL_PLACES = 8  # of one target, for each site
 _SEALED_S = 2.0  # a target that has taken longer to store something is dealt no more
 _REFUSED_S = 1.0  # after which a target that has refused a want is asked again, unless all have
 _SLOW_FOR_S = 10.0
+_DOUBTED_S = 50.0  # after that, in which a target that has not done better is still not given a copy's last pieces
 _LATE_S, _LATE_IF_SMALL_S, _LARGE_BYTES = 1.0, 5.0, 128 << 20  # a repeat adds little to a large copy
 _OVERTAKE_S = 1.0
 _MOST_MISSES = 3
@@ -243,7 +244,7 @@ class Dealer:
         """A slow one is left out if the others would have done all that waits before it had done its part."""
         loads = {target: self._load(target, source.site) for target in targets}
         free = [target for target, load in loads.items() if self._has_place(load, want)]
-        slow = [target for target, load in loads.items() if now_s() < load.slow_until_s]
+        slow = [target for target, load in loads.items() if now_s() < load.slow_until_s + _DOUBTED_S]
         if not (free and slow and (others_bytes_s := sum(loads[each].bytes_s for each in loads if each not in slow))):
             return free
         most_s = max(want.queued_bytes / others_bytes_s, self._route_from(source.site).delay_s)
