@@ -72,6 +72,17 @@ We take the cause to be BBR's window of two quiet round trips, which those queue
 
 So a host gets five as far as they take it under 1.25 s. On slower cards each further fetch delays the last leg by more than it gains.
 
+**A slow target got the last pieces.** The verdict on it lapsed after 10 s, and it was then tried with whatever was left. In the dealer's model, with one slow host a site, 5 of 18 copies so ended 5.9 to 6.8 s after their last write.
+It is now tried again only with a backlog, for a minute, and the worst of the 18 is 3.6 s. The order of offers changed between those two runs too.
+
+## A fast node's streams
+
+In a move of 138 GB between separate machines, no node sent over 420 MB/s, where its plain TCP gave 490 to 640. The servers' logs showed 13 requests under way for each node, which spent 110 to 140 ms receiving each chunk.
+That is 32 MB/s a stream, or what the receive buffer of 384 KB allows at a round trip of about 10 ms. The buffer was kept small so that a waiting request could not bypass the line, and a request with a turn does not wait.
+A server now shrinks it only until it has once taken 30 MB/s. The lab has no delay inside a site, and two runs side by side showed neither gain nor loss there. Those requests also held 117 of the writer's 128 MB.
+
+Half of that run's turns were declined, since each waiting block asked for one and a request took two. A node now asks by the size of its last request: 160 turns for 142 requests in the lab, where it was 232 for 160.
+
 ## What was measured and left
 
 **The cost of a byte still grows with the hosts.** With equal cards and bytes for each host, a move cost 26 core-s/GB with two hosts a site and 42 with sixteen (loaded, one run each).
