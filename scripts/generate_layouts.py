@@ -41,6 +41,10 @@ SHARED = {
         "files/mounts.h": "mounts_header mount MOUNTS_BYTES MOUNTED...",
         "files/staging.c": "staged",
     },
+    "tcp": {
+        "fabric/tcp/tcp.h": "tcp_request hosts_header FIRST_HOST_ADDRESS... SEND_BUFFER_BYTES LEAST_DIRECT_BYTES"
+        " IPV4... IS_CLIENT",
+    },
     "fabric": {
         "fabric/transport/node.h": "node mailbox record waits MAX_PLANES RINGS Phase=BEFORE_MPI",
         "fabric/transport/placement.h": "placement",

@@ -8,7 +8,6 @@
 #include <sys/msg.h>
 #include <sys/sem.h>
 #include <sys/shm.h>
-#include <sys/socket.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -61,12 +60,4 @@ EXPORT int semget(key_t key, int count, int flags) {
 EXPORT int msgget(key_t key, int flags) {
     need_whole_cell(CELL_SYSTEM_V);
     return NEXT(msgget)(key, flags);
-}
-
-/* Other ranks will look for the socket at `localhost`, or at the cell's host name. */
-EXPORT int listen(int fd, int backlog) {
-    int family = AF_UNIX;
-    SYS(getsockopt, fd, SOL_SOCKET, SO_DOMAIN, &family, &(socklen_t){sizeof family});
-    if (family == AF_INET || family == AF_INET6) need_whole_cell(CELL_SOCKET);
-    return NEXT(listen)(fd, backlog);
 }

@@ -5,6 +5,8 @@
 #include "cell.h"
 #include "fabric.h"
 #include "host_name.h"
+#include "tcp/tcp.h"
+#include <arpa/inet.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <netdb.h>
@@ -97,7 +99,8 @@ bool host_name_call(long number, const long *arguments, long *result) {
     return true;
 }
 
-/* Look-ups. Such a name leads to the node on which that process is now, as the proxy's file `addresses` gives it. */
+/* Look-ups. A slot's name leads to its host's address (tcp/tcp.h). Any other, or any in a job that has no hosts, leads
+ * to the node on which that process is now, as the proxy's file `addresses` gives it. */
 
 enum { ADDRESS_BYTES = 256 };
 
@@ -110,10 +113,40 @@ static bool read_entry(const char *file, unsigned index, void *entry, long size)
     return length == size;
 }
 
-/* While a cell may be split, its name leads each of its ranks to its own node, where that rank can bind a socket. */
-static int own_slot(void) {
+int own_slot(void) {
     read_given_name();
     return *given_name ? atoi(given_name + strlen("rank-")) : own_id();
+}
+
+/* While a cell may be split, its name leads each of its ranks to its own node, where that rank can bind a socket. */
+static bool find_node(unsigned slot, bool may_be_cell, char address[ADDRESS_BYTES]) {
+    if (shim_cell_ranks() && may_be_cell && (int)slot == shim_cell()) slot = own_slot();
+    shim_enter();
+    bool is_known = shim_level() < SINCE_ADDRESSES_BY_NODE || read_entry("nodes", slot, &slot, sizeof slot);
+    is_known = is_known && read_entry("addresses", slot, address, ADDRESS_BYTES);
+    shim_leave();
+    return is_known && !address[ADDRESS_BYTES - 1];
+}
+
+static bool is_host(unsigned slot) {
+    struct hosts hosts;
+    if (!open_hosts(&hosts)) return false;
+    bool is_known = find_host(&hosts, slot, &(struct slot_host){0});
+    close_hosts(&hosts);
+    return is_known;
+}
+
+bool to_nodes_address(struct endpoint *endpoint) {
+    char address[ADDRESS_BYTES];
+    struct addrinfo *found;
+    struct endpoint node;
+    int slot = slot_at(endpoint);
+    if (slot < 0 || !is_host(slot) || !find_node(slot, true, address)) return false;
+    if (NEXT(getaddrinfo)(address, NULL, &(struct addrinfo){.ai_family = AF_INET}, &found)) return false;
+    bool has_changed = read_endpoint(found->ai_addr, found->ai_addrlen, &node) && !is_loopback(&node);
+    if (has_changed) memcpy(endpoint->address, node.address, sizeof node.address);
+    freeaddrinfo(found);
+    return has_changed;
 }
 
 /* Returns `address`, filled in, or `name` if that is no process's. */
@@ -122,12 +155,9 @@ static const char *where_is(const char *name, char address[ADDRESS_BYTES]) {
     int end = 0;
     if (!name || shim_level() < SINCE_HOST_NAMES) return name;
     if (sscanf(name, "rank-%9u%n", &index, &end) < 1 || name[end + strspn(name + end, "-0123456789")]) return name;
-    if (shim_cell_ranks() && !name[end] && (int)index == shim_cell()) index = own_slot();
-    shim_enter();
-    bool is_known = shim_level() < SINCE_ADDRESSES_BY_NODE || read_entry("nodes", index, &index, sizeof index);
-    is_known = is_known && read_entry("addresses", index, address, ADDRESS_BYTES);
-    shim_leave();
-    return is_known && !address[ADDRESS_BYTES - 1] ? address : name;
+    if (!name[end] && is_host(index))
+        return inet_ntop(AF_INET, &(uint32_t){htonl(FIRST_HOST_ADDRESS + index)}, address, ADDRESS_BYTES);
+    return find_node(index, !name[end], address) ? address : name;
 }
 
 EXPORT int getaddrinfo(const char *name, const char *service, const struct addrinfo *hints, struct addrinfo **found) {
@@ -172,6 +202,37 @@ EXPORT int gethostbyname_r(const char *name, struct hostent *entry, char *buffer
     return gethostbyname2_r(name, AF_INET, entry, buffer, room, found, cause);
 }
 
+/* The other way round. No name server knows a host's address, and one may take long to say so. */
+
+static bool name_host_at(int family, const void *address, char name[32]) {
+    if (family != AF_INET) return false;
+    uint32_t slot = ntohl(((const struct in_addr *)address)->s_addr) - FIRST_HOST_ADDRESS;
+    return slot < HOST_ADDRESSES && is_host(slot) && sprintf(name, "rank-%u", slot);
+}
+
+EXPORT struct hostent *gethostbyaddr(const void *address, socklen_t bytes, int family) {
+    char name[32];
+    return name_host_at(family, address, name) ? gethostbyname(name) : NEXT(gethostbyaddr)(address, bytes, family);
+}
+
+EXPORT int gethostbyaddr_r(const void *address, socklen_t bytes, int family, struct hostent *entry, char *buffer,
+                           size_t room, struct hostent **found, int *cause) {
+    char name[32];
+    if (name_host_at(family, address, name)) return gethostbyname_r(name, entry, buffer, room, found, cause);
+    return NEXT(gethostbyaddr_r)(address, bytes, family, entry, buffer, room, found, cause);
+}
+
+EXPORT int getnameinfo(const struct sockaddr *address, socklen_t bytes, char *host, socklen_t host_room, char *service,
+                       socklen_t service_room, int flags) {
+    char name[32];
+    bool is_wanted = host && address && bytes >= sizeof(struct sockaddr_in) && !(flags & NI_NUMERICHOST);
+    if (!is_wanted || !name_host_at(address->sa_family, &((const struct sockaddr_in *)address)->sin_addr, name))
+        return NEXT(getnameinfo)(address, bytes, host, host_room, service, service_room, flags);
+    if (strlen(name) >= host_room) return EAI_OVERFLOW;
+    strcpy(host, name);
+    return service ? NEXT(getnameinfo)(address, bytes, NULL, 0, service, service_room, flags & ~NI_NAMEREQD) : 0;
+}
+
 /* A program's own socket, such as that for MPI_Comm_join, fails if its ranks are at two sites. Only Towline knows why.
  */
 
@@ -187,13 +248,12 @@ static bool is_at_other_site(const struct sockaddr *to, socklen_t bytes) {
     return !strcmp(address, wanted);
 }
 
-EXPORT int connect(int fd, __CONST_SOCKADDR_ARG to, socklen_t bytes) {
+void explain_no_route(const struct sockaddr *to, socklen_t bytes) {
     static bool has_said;
-    int result = NEXT(connect)(fd, to, bytes), cause = errno;
-    bool has_no_route = result && (cause == ENETUNREACH || cause == EHOSTUNREACH || cause == ETIMEDOUT);
-    if (has_no_route && !has_said && shim_active() && (has_said = is_at_other_site(to.__sockaddr__, bytes)))
+    int cause = errno;
+    bool has_no_route = cause == ENETUNREACH || cause == EHOSTUNREACH || cause == ETIMEDOUT;
+    if (has_no_route && !has_said && shim_active() && (has_said = is_at_other_site(to, bytes)))
         complain("the program connects to one of its ranks at another site, to which this node has no route. For "
                  "MPI_Comm_join or other sockets between ranks, keep the job at one site: give --site once");
     errno = cause;
-    return result;
 }

@@ -111,6 +111,13 @@ static long report_binding(struct call *call) {
     return consent_for_path(call, request, AT_FDCWD, (char *)call->arg[0]);
 }
 
+/* For a port that native/fabric/tcp/ has given out. */
+EXPORT void files_note_port(int port, uint64_t inode) {
+    char name[32] = "";
+    put_number(stpcpy(name, "@localhost:"), port, 10);
+    if (file_table) run(&(struct call){0, {(long)name, inode}}, report_binding);
+}
+
 /* 0 unless the address is the loopback's. */
 static int loopback_port(const void *address, socklen_t bytes) {
     const struct sockaddr_in *v4 = address;

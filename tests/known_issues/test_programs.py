@@ -122,9 +122,8 @@ def test_a_logical_accumulate_takes_a_real_type(two_sites, tmp_path):
     return prints_right(two_sites(), tmp_path / "in", "logical_accumulate.c")
 
 
-@known_issue("comm-join-fails-across-sites")
 def test_ranks_at_two_sites_join_through_a_socket(two_sites, tmp_path):
-    return prints_right(two_sites(), tmp_path / "in", "join.c")
+    assert prints_right(two_sites(), tmp_path / "in", "join.c")
 
 
 @known_issue("none-in-env-is-refused")

@@ -45,13 +45,13 @@ def files_in(directory):
 def under_mpiexec(directory):
     (scratch := directory.with_name("scratch")).mkdir()
     launcher = f"{Path(sys.executable).with_name('mpiexec')} -hosts 127.0.0.1 -iface lo -n 4"
-    env = {"PATH": os.environ["PATH"], "LAUNCHER": launcher, "TMPDIR": str(scratch)}
+    env = {"PATH": os.environ["PATH"], "LAUNCHER": launcher, "TMPDIR": str(scratch), "OWN_HOST": "127.0.0.1"}
     subprocess.run(["./job.sh"], cwd=directory, env=env, input=b"", stdout=subprocess.DEVNULL, check=True, timeout=300)
     return files_in(directory)
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-@pytest.mark.parametrize("program", ["pipes.py", "mappings.py"])
+@pytest.mark.parametrize("program", ["pipes.py", "mappings.py", "connections.py"])
 async def test_a_random_program(two_sites, tmp_path, program, seed):
     rig, chance = two_sites, random.Random(seed)
     expected = await asyncio.to_thread(under_mpiexec, prepare(tmp_path / "stock", program, seed))

@@ -122,6 +122,9 @@ class RankProcesses:
             raise CannotCut("a rank has a socket open")
         self._hosted.parked = True
 
+    async def settle(self) -> None:
+        """No simulated rank has a connection."""
+
     async def watch_background(self, ranks: Sequence[int], tell: Callable[[list[str]], None]) -> None:
         """No simulated step leaves a process behind."""
 

@@ -1,6 +1,7 @@
 /* MPICH's start-up. It asks its launcher for the job's shape and for each rank's address (PMI 1.1, lines of text on
  * the descriptor PMI_FD). An address is just the process's id, so every answer is known in advance and is given here,
  * inside the process. No rank waits for another, and no launcher holds state that a checkpoint would miss. */
+#include "fabric/tcp/tcp.h"
 #include "mpich.h"
 #include <errno.h>
 #include <stdio.h>
@@ -120,7 +121,7 @@ static void answer_request(const char *request) {
 }
 
 EXPORT ssize_t write(int fd, const void *bytes, size_t length) {
-    if (fd != PMI_FD) return NEXT(write)(fd, bytes, length);
+    if (fd != PMI_FD) return write_to_any(fd, bytes, length);
     char request[MAX_LINE_BYTES] = "";
     memcpy(request, bytes, MIN(length, sizeof request - 1));
     if (IS("mcmd=spawn"))

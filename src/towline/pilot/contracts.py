@@ -4,7 +4,7 @@ Starting: every part is opened and `start`ed, files first. When all nodes are re
 
 A cut, with a barrier over all nodes after each of the first three steps:
 1. `Ranks.park`, then `Part.cut_status`. If a part's `may_cut` refuses the statuses of all nodes, skip to step 4.
-2. `Part.settle`: finish with what other nodes have sent.
+2. `Part.settle` and `Ranks.settle`: finish with what other nodes have sent.
 3. `Part.freeze` and `Ranks.freeze`: capture the state, quickly, so that nothing done later can change it.
 4. `Part.thaw`, then `Ranks.release`. These also undo a cut that was given up at any step.
 5. `Frozen.store`, while the ranks run on.
@@ -251,6 +251,8 @@ class Ranks(Protocol):
         """Breaks the incarnation off once several calls have found the same rank suspended."""
 
     async def park(self) -> None: ...
+
+    async def settle(self) -> None: ...
 
     async def freeze(self, *, stay_parked: bool) -> Frozen: ...
 

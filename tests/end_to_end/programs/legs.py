@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 rank, steps, pause_s = int(os.environ["PMI_RANK"]), int(sys.argv[1]), float(os.environ.get("PAUSE_S", 0))
-licence = socket.create_server(("127.0.0.1", 0))
+licence = socket.socket(type=socket.SOCK_DGRAM)
 restart = Path(f"restart.{rank}")
 done, state = map(float, restart.read_text().split()) if restart.exists() else (0, rank + 0.1)
 with open(f"history.{rank}", "w") as history, open(f"log.{rank}", "a") as log:

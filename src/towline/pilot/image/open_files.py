@@ -6,6 +6,7 @@ import errno
 import fcntl
 import os
 import re
+import socket
 import stat
 import tempfile
 import termios
@@ -23,6 +24,7 @@ from towline.pilot.image.paths import Roots
 from towline.pilot.image.records import Descriptor, FileStatus, Lock, OpenFile, Pipe, Place, RankImage
 from towline.pilot.image.refusals import UnknownState, Unsupported
 from towline.pilot.image.sockets import Sockets
+from towline.pilot.image.tcp.ends import Ends
 from towline.pilot.process import procfs
 from towline.pilot.process.node_objects import SHARED_MEMORY_DIR, is_shared_memory
 from towline.pilot.process.remote_process import RemoteProcess
@@ -49,6 +51,7 @@ class NodeFiles:
     roots: Roots
     writable: tuple[bytes, ...]  # each with a last slash
     spill_dir: Path
+    tcp: Ends | None = None
     made_in_shared_memory: set[bytes] = field(default_factory=set)
     spares: dict[Identity, BinaryIO] = field(default_factory=dict)  # one copy serves all ranks
 
@@ -190,12 +193,18 @@ class OpenFiles:
         elif path.startswith((b"anon_inode:[pidfd]", b"pidfd:")):
             file.kind, file.number = "pidfd", int(procfs.table(pid, f"fdinfo/{fd}")[b"Pid"])  # capture.py translates it
         elif stat.S_ISSOCK(found.st_mode):
-            with remote.session():
-                file.kind, file.number = "socket", self.sockets.add(remote.borrow(fd))
-            self._check_address(pid, self.sockets.ends[file.number].listens_at)
+            self._classify_socket(file, remote, fd)
         else:
             kind = "the named pipe " if stat.S_ISFIFO(found.st_mode) else ""
             raise UnknownState(f"has {kind}{os.fsdecode(path)} open, which no checkpoint can hold. Run without it")
+
+    def _classify_socket(self, file: OpenFile, remote: RemoteProcess, fd: int) -> None:
+        with remote.session(), socket.socket(fileno=remote.borrow(fd)) as copy:
+            file.tcp = self.node.tcp.save(copy) if self.node.tcp else None
+            file.kind = "tcp" if file.tcp else "socket"
+            if not file.tcp:
+                file.number = self.sockets.add(socket.socket(fileno=copy.detach()))
+                self._check_address(remote.pid, self.sockets.ends[file.number].listens_at)
 
     def _check_address(self, pid: int, address: bytes | None) -> None:
         """A listener comes back only if its path will lead to the same place on the next node."""

@@ -15,6 +15,7 @@ from towline.host.mpich import library_dirs, own_libraries
 from towline.host.native import NATIVE_DIR
 from towline.pilot.fence import NoFence
 from towline.pilot.image.records import CannotRestore, OpenFile, Place
+from towline.pilot.image.tcp.relay import Stamps
 from towline.pilot.process.layout import RUN_DIR
 from towline.pilot.run_directory import RunPath
 from towline.pilot.software.view import JobFiles
@@ -23,7 +24,7 @@ _OUR_LIBRARIES = (f"{RUN_DIR}/native", f"{RUN_DIR}/lib")
 _MAX_PINS_BYTES = 4000
 
 
-class LazyFiles(JobFiles, Protocol):
+class LazyFiles(JobFiles, Stamps, Protocol):
     """The owner of a root whose files may have lost their names, or may not have their contents on this node yet."""
 
     def locate(self, device: int, inode: int, /) -> Path | None: ...

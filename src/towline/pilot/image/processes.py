@@ -58,6 +58,7 @@ from towline.pilot.image.shared_memory import SharedMemoryNames
 from towline.pilot.image.standard_tools import is_copier
 from towline.pilot.image.suspended import Suspensions
 from towline.pilot.image.tasks import in_turns, to_the_end
+from towline.pilot.image.tcp.service import JobTcp, carries_tcp
 from towline.pilot.process import layout, owner, procfs
 from towline.pilot.process.node_objects import NodeObjects
 from towline.pilot.process.pid_shares import blocks_of
@@ -190,6 +191,7 @@ class Processes:
         self._ids = NodeIds(context)
         self._saved: SavedNodes | None = None
         self._isolation = Isolation(context.fence)
+        self._tcp = JobTcp(context, lazy_files) if lazy_files and carries_tcp(context) else None
         self._ranks: dict[int, _Rank] = {}
         self._helpers: set[int] = set()  # what `before` had left running when it ended, or when that was restored
         self.left_behind: list[str] = []
@@ -289,6 +291,7 @@ class Processes:
             bind,
             makers_and_sizes(images),
             images,
+            self._tcp,
             head_starts,
         )
 
@@ -559,8 +562,12 @@ class Processes:
             families = self.families()  # an image without processes brings back no file in /dev/shm
             self._lazy_files.forget_ranks({rank for rank in ended if not families.get(rank)})
 
+    async def settle(self) -> None:
+        if self._tcp:
+            await self._tcp.settle()
+
     async def freeze(self, *, stay_parked: bool) -> Frozen:
-        files = NodeFiles(self._roots, self._writable, self._context.data_dir)
+        files = NodeFiles(self._roots, self._writable, self._context.data_dir, self._tcp.ends if self._tcp else None)
         cells = {members[0]: CellMemory() for members in self._whole_cells()}
         ranks = [
             self._empty_capture(rank, entry, files, cells.get(self._context.cells.members(rank)[0]))
@@ -661,6 +668,8 @@ class Processes:
         await to_the_end(self._run(describe))
         note_what_is_shared(ranks, self._context.cells)
         check_mapped_files(ranks, self._context)
+        if self._tcp:
+            self._tcp.ends.check_all_are_described()
 
     async def _fill_buffers(self, processes: Sequence[CapturedProcess], buffers: dict[int, Room]) -> None:
         buffers |= self._buffers.take({process.remote.pid: process.space.size_bytes for process in processes})
@@ -693,6 +702,8 @@ class Processes:
         if not self._release_when_read:
             self._parked.release()
             self._parked = Parked()
+            if self._tcp and not self._are_dead:
+                self._tcp.go_on()
 
     async def close(self) -> None:
         await self._ids.close()
@@ -700,6 +711,8 @@ class Processes:
         self._are_dead = True
         await self._head_starts.end({})
         self._names.close()
+        if self._tcp:
+            await self._tcp.close()
         await self._software.close()
         await together(entry.finishing for entry in self._ranks.values())
         self._frozen = None

@@ -104,6 +104,21 @@ class Memory(Record):
     chunks: list[ChunkUse]
 
 
+class TcpEnd(Record):
+    """A socket for TCP within the job: see pilot/image/tcp/."""
+
+    state: Literal["fresh", "bound", "listening", "connected"]
+    name: bytes = b""  # a `struct tcp_name`. An accepted socket has its listener's
+    client: bytes = b""  # of an accepted socket: the name of the other end
+    data: bytes = b""  # yet to be read here
+    at_end: bool = False  # nothing more can arrive
+    is_alone: bool = False  # the other end has closed
+    waiting: list["TcpEnd"] = []  # of a listener: the connections that it has yet to accept
+    options: dict[int, bytes] = {}  # of SOL_SOCKET
+    family: int = 0  # of a fresh one, as is the next
+    is_only_ipv6: bool = False
+
+
 class OpenFile(Record):
     """An open file description, which several descriptors and processes may share."""
 
@@ -116,6 +131,7 @@ class OpenFile(Record):
         "pipe",
         "named_pipe",
         "socket",
+        "tcp",
         "eventfd",
         "epoll",
         "timerfd",
@@ -135,6 +151,7 @@ class OpenFile(Record):
     may_be_absent: bool = False  # it lies in a directory of TOWLINE_WRITABLE, which may be a node's own
     spare: int | None = None  # which of the rank's unnamed files holds its content for that case
     status: FileStatus | None = None  # of such a file at the cut
+    tcp: TcpEnd | None = None
 
 
 class Lock(msgspec.Struct, array_like=True):

@@ -28,6 +28,7 @@ from towline.pilot.image.reopen import reopen_all, reopen_named_pipes
 from towline.pilot.image.restorers import Restorer, stack_bytes_of, start_restorers
 from towline.pilot.image.shared_memory import SharedMemoryNames
 from towline.pilot.image.sharing import stretches_in_common
+from towline.pilot.image.tcp.service import JobTcp
 from towline.pilot.image.tree import Tree
 from towline.pilot.image.writable_files import WritableFiles, set_status
 from towline.pilot.process.pids import GENERATIONS_OF_VERSION_5, PidTable, Window, generations_of, next_generation
@@ -139,6 +140,7 @@ class Restoration:
     bind: Callable[[int, int], None]  # as for `Ranks.load`
     cell_files: dict[Holder, tuple[Holder, int]]  # see `makers_and_sizes`
     images: dict[int, RankImage]
+    tcp: JobTcp | None
     head_starts: dict[int, HeadStart] = field(default_factory=dict)  # by rank
     writable: WritableFiles = field(default_factory=WritableFiles)
     trees: list[Tree] = field(default_factory=list)
@@ -180,8 +182,10 @@ class Restoration:
             self._restorers.update(zip(ranks, started, strict=True))
         try:
             self._shared = reopen_named_pipes(self.images, self.roots)
+            if self.tcp:
+                self.tcp.restore(self.images, self._shared)
         except OSError as error:
-            raise CannotRestore(f"a named pipe could not be opened again: {error}") from error
+            raise CannotRestore(f"a named pipe or a connection could not be opened again: {error}") from error
 
     async def restore(self, rank: int, image: RankImage, stdio: _LendStdio) -> Restored:
         try:

@@ -9,6 +9,7 @@ import re
 import select
 import socket
 import termios
+from collections.abc import Iterable
 
 from towline.pilot.image.records import SocketEnd
 from towline.pilot.image.refusals import Unsupported
@@ -31,13 +32,13 @@ class Sockets:
         self._numbers: dict[bytes, list[int]] = {}  # by name; a listener shares its own with all that it has accepted
         self._unmatched: dict[int, socket.socket] = {}
 
-    def add(self, fd: int) -> int:
+    def add(self, copy: socket.socket) -> int:
         """Takes over a copy of the process's descriptor, and returns the socket's number."""
-        number, copy = len(self.ends), socket.socket(fileno=fd)
+        number = len(self.ends)
         self._unmatched[number] = copy
         if copy.family != socket.AF_UNIX:
             raise Unsupported(_FOREIGN)
-        end = SocketEnd(type=copy.type.value, options=_options(copy))
+        end = SocketEnd(type=copy.type.value, options=options_of(copy))
         if copy.getsockopt(socket.SOL_SOCKET, socket.SO_ACCEPTCONN):
             if _events(copy, select.POLLIN):
                 raise Unsupported(_FOREIGN)
@@ -61,7 +62,7 @@ class Sockets:
         self._numbers.setdefault(os.fsencode(copy.getsockname()), []).append(number)
         end.at_end = bool(_events(copy, select.POLLRDHUP) & select.POLLRDHUP)
         if copy.type == socket.SOCK_STREAM:
-            end.data = _peek(copy, _waiting_bytes(copy)) if _waiting_bytes(copy) else b""
+            end.data = waiting_in(copy)
         else:
             end.messages = _peek_messages(copy)
         self.ends.append(end)
@@ -82,8 +83,12 @@ class Sockets:
             self._unmatched.popitem()[1].close()
 
 
-def _options(copy: socket.socket) -> dict[int, bytes]:
-    options = {option: copy.getsockopt(socket.SOL_SOCKET, option, 16) for option in _OPTIONS}
+def waiting_in(stream: socket.socket) -> bytes:
+    return _peek(stream, size_bytes) if (size_bytes := _waiting_bytes(stream)) else b""
+
+
+def options_of(copy: socket.socket, more: Iterable[int] = ()) -> dict[int, bytes]:
+    options = {option: copy.getsockopt(socket.SOL_SOCKET, option, 16) for option in (*_OPTIONS, *more)}
     for option in (socket.SO_SNDBUF, socket.SO_RCVBUF):  # the kernel doubles what it is given
         options[option] = (copy.getsockopt(socket.SOL_SOCKET, option) // 2).to_bytes(4, "little")
     return options

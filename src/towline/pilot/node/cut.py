@@ -115,6 +115,8 @@ class NodeCut:
 
     async def settle(self) -> None:
         await together(part.settle() for part in self._parts.values())
+        if self._rank_processes:
+            await self._rank_processes.processes.settle()
 
     async def freeze(self, *, stay_parked: bool) -> None:
         self.stays_parked = stay_parked

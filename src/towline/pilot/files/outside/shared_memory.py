@@ -30,6 +30,7 @@ from towline.pilot.files.errors import readable
 from towline.pilot.files.replica.changes import FoundInMemory, SoughtInMemory
 from towline.pilot.process import procfs
 from towline.pilot.process.node_objects import SHARED_MEMORY_DIR, NodeObjects, is_shared_memory
+from towline.pilot.process.pids import rank_of
 from towline.protocol.levels import Since
 
 # Runtimes make these under random names, and work without them or for one process only.
@@ -72,6 +73,7 @@ class SharedMemory:
         """`is_named` tells the places in TOWLINE_WRITABLE, which are each node's own."""
         self._fail, self._exchange, self._is_named = context.fail, exchange, is_named
         self._cells, self._need_whole_cells = context.cells, context.need_whole_cells
+        self._spec = context.launch.spec
         self._on_node, self._objects = context.fence.on_node, NodeObjects(context.run_dir, context.fence)
         self.is_strict = context.launch.level >= Since.OWNED_SHM_NAMES
         self._elsewhere = context.run_dir / _ELSEWHERE
@@ -176,7 +178,7 @@ class SharedMemory:
         if inode:
             with contextlib.suppress(OSError):
                 self._bound[name] = self._still_bound(name) | {inode: int(procfs.table(thread, "status")[b"Tgid"])}
-        if await self._ask_others(name):
+        if self._has_binders_in_two_cells(name) or await self._ask_others(name):
             what, place = f"the abstract socket {readable(name.rstrip(b'@'))}", "the socket's name"
             if port := _PORT.fullmatch(name):
                 what, place = f"port {int(port[1])} of the loopback address", "the port's number"
@@ -184,6 +186,15 @@ class SharedMemory:
                 f"ranks on two nodes bind {what}, so neither would find it taken. Lock a file in the working directory"
                 f" instead, or put the rank in {place}."
             )
+
+    def _has_binders_in_two_cells(self, name: bytes) -> bool:
+        """Each cell has its own ports, even where several are on one node."""
+        ranks = set[int | None]()
+        for pid in self._bound.get(name, {}).values() if self._spec.cells and _PORT.fullmatch(name) else ():
+            with contextlib.suppress(OSError):
+                ranks.add(rank_of(pid))
+        slots = [self._cells.slot_of(rank, self._spec) for rank in ranks if rank is not None]
+        return len(slots) > 1 and not self._cells.are_of_one_cell(slots, self._spec)
 
     def _still_bound(self, name: bytes) -> dict[int, int]:
         if not (binders := self._bound.get(name)):
