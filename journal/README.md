@@ -23,6 +23,7 @@ Each file records one decision: the problem, the options that were tried with th
 - [A move as one stream](early-launches.md)
 - [Deleting needs proof](deleting-needs-proof.md)
 - [Cells: ranks that share a node](cells.md)
+- [Named pipes, writable mappings and TCP within a job](pipes-mappings-and-tcp.md)
 - [The deterministic simulation](deterministic-simulation.md)
 
 ## Stores, copies and moves

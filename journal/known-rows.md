@@ -25,7 +25,7 @@ These tables give each row's outcome. A link leads to the bug's own file. An ope
 | A15 | A logical `MPI_Accumulate` of a real type aborts. | Open, with a test: [logical-accumulate-of-reals-aborts](bugs/logical-accumulate-of-reals-aborts.md). |
 | A16 | intel-aliased-collective-is-accepted. | Open, with a test: [intel-aliased-collective-is-accepted](bugs/intel-aliased-collective-is-accepted.md). |
 | A17 | open-mpi-cannot-connect. | Open, with a test: [open-mpi-cannot-connect](bugs/open-mpi-cannot-connect.md). |
-| A18 | comm-join-fails-across-sites. | Open, with a test: [comm-join-fails-across-sites](bugs/comm-join-fails-across-sites.md). |
+| A18 | comm-join-fails-across-sites. | Fixed: [comm-join-fails-across-sites](bugs/comm-join-fails-across-sites.md). |
 | A19 | A job that e28670a launched still crashes on two long puts. | Open, with a test: [old-releases-job-crashes-on-long-puts](bugs/old-releases-job-crashes-on-long-puts.md). |
 | A20 | A pilot can start beyond `node_limit`. | Open, with a test: [pilot-starts-beyond-node-limit](bugs/pilot-starts-beyond-node-limit.md). |
 | A21 | static-tool-cannot-print-to-a-batch-log. | Fixed: [static-tool-cannot-print-to-a-batch-log](bugs/static-tool-cannot-print-to-a-batch-log.md). |

@@ -61,7 +61,8 @@ client, (accepted, _) = socket.create_connection(("127.0.0.1", port)), server.ac
 print(error_of(lambda: client.connect(("127.0.0.1", port))), socket.socket(fileno=os.dup(client.fileno())).proto)
 for _ in range(2000): client.send(b"x")
 pause()
-print(accepted.recvfrom(1), len(accepted.recv(1999, socket.MSG_WAITALL)), accepted.getpeername() == client.getsockname())
+is_named = accepted.getpeername() == client.getsockname()
+print(accepted.recvfrom(1), len(accepted.recv(1999, socket.MSG_WAITALL)), is_named)
 client.close()
 print(accepted.recv(1), accepted.send(b"bye"))
 while not (error := error_of(lambda: accepted.send(b"more"))): pass
@@ -127,7 +128,7 @@ async def test_another_node_is_refused_until_a_socket_listens(two_sites):
 
 async def obstacle_of(run):
     run.nodes[0].order(TakeCut(incarnation=run.incarnation, cut=100))
-    return (await run.report(CutFailed)).reason
+    return str((await run.report(CutFailed)).cause)
 
 
 @pytest.mark.parametrize("how", ["pass", "sock.bind(('127.0.0.1', 0))"], ids=["fresh", "bound"])

@@ -8,7 +8,6 @@ they first look for its mark.
 import asyncio
 import contextlib
 import ipaddress
-import os
 import socket
 from pathlib import Path
 
@@ -26,7 +25,7 @@ from towline.pilot.image.tcp.names import Name, fields_of, plain
 from towline.pilot.image.tcp.relay import Relay
 
 _MOST_DOORS, _MOST_CONNECTIONS = 32, 256
-_LOOK_EVERY_S = 1.0
+_LOOK_EVERY_S, _READINGS = 1.0, 5
 _MAPPED = bytes(10) + b"\xff\xff"
 
 
@@ -43,6 +42,14 @@ def _endpoint(address: tuple[str, int]) -> Endpoint:
     endpoint = Endpoint(family=IPV4 if len(packed) == 4 else IPV6, port=address[1])
     endpoint.address[:] = _MAPPED + packed if len(packed) == 4 else packed
     return endpoint
+
+
+def _unlisted(inodes: dict[Name, int]) -> list[Name]:
+    """A reading may skip a socket while others close, so only several that agree count."""
+    for _ in range(_READINGS):
+        words = set(Path("/proc/net/unix").read_bytes().split()) if inodes else set()
+        inodes = {name: inode for name, inode in inodes.items() if b"%d" % inode not in words}
+    return list(inodes)
 
 
 class Doors:
@@ -110,8 +117,7 @@ class Doors:
         while self._open:
             await asyncio.sleep(_LOOK_EVERY_S)
             before = dict(self._open)
-            words = set((await asyncio.to_thread(Path("/proc/net/unix").read_bytes)).split())
-            gone = [name for name, door in before.items() if os.fsencode(str(door[0])) not in words]
+            gone = await asyncio.to_thread(_unlisted, {name: door[0] for name, door in before.items()})
             for name in (name for name in gone if self._open.get(name) is before[name]):
                 before[name][1].cancel()
                 await asyncio.wait([before[name][1]])

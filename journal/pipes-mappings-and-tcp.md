@@ -1,0 +1,1 @@
+# Named pipes, writable mappings and TCP within a job
