@@ -475,7 +475,7 @@ class _Obliging(int):
 def file_request():
     """Whatever is raised here gives the process EIO."""
     loop, part = asyncio.new_event_loop(), _Obliging()
-    content = ContentRequests(*[part] * 9)
+    content = ContentRequests(*[part] * 10)
     content._unwatched = part
     handlers = {**content.handlers, **TurnRequests(*[part] * 4).handlers, **OutsideRequests(*[part] * 4).handlers}
     server = file_requests.Requests(part, part, part, part, handlers, part)
