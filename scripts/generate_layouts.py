@@ -42,8 +42,8 @@ SHARED = {
         "files/staging.c": "staged",
     },
     "tcp": {
-        "fabric/tcp/tcp.h": "tcp_request hosts_header FIRST_HOST_ADDRESS... SEND_BUFFER_BYTES LEAST_DIRECT_BYTES"
-        " IPV4... IS_CLIENT",
+        "fabric/tcp/tcp.h": "tcp_request hosts_header slot_host FIRST_HOST_ADDRESS... SEND_BUFFER_BYTES"
+        " LEAST_DIRECT_BYTES IPV4... IS_CLIENT",
     },
     "fabric": {
         "fabric/transport/node.h": "node mailbox record waits MAX_PLANES RINGS Phase=BEFORE_MPI",

@@ -126,6 +126,18 @@ async def test_another_node_is_refused_until_a_socket_listens(two_sites):
     assert await output_of(rig, rig.launch(spec, nodes[::-1], checkpoint)) == ["b'late'", "ECONNREFUSED 0 4"]
 
 
+ONE_MACHINE = """
+tell(f"port{rank}", (server := socket.create_server((f"127.0.0.{1 + rank}", 0))).getsockname()[1])
+(client := socket.create_connection((f"127.0.0.{2 - rank}", hear(f"port{1 - rank}")))).sendall(b"%d" % rank)
+print(server.accept()[0].recv(9))
+"""
+
+
+async def test_localhost_reaches_every_cell_of_a_job_that_has_asked_for_no_nodes(rig):
+    run = rig.launch(await spec_of(rig, 2, ONE_MACHINE), await rig.add_nodes("a", "a"))
+    assert await output_of(rig, run) == ["b'1'", "b'0'"]
+
+
 async def obstacle_of(run):
     run.nodes[0].order(TakeCut(incarnation=run.incarnation, cut=100))
     return str((await run.report(CutFailed)).cause)

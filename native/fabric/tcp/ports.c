@@ -11,6 +11,7 @@
 #include <time.h>
 
 enum { FIRST_FREE_PORT = 32768, FREE_PORTS = 28232, NAP_NS = 2000000, MOST_WAITING = 4096 };
+enum { MOST_HOSTS_TRIED = 32 }; /* for `localhost`, in a job that may take itself to be on one machine */
 
 static int option_of(int fd, int level, int option) {
     int value = 0;
@@ -214,8 +215,9 @@ static long try_to_connect(const struct hosts *hosts, int fd, int port, struct e
     if (!find_host(hosts, slot < 0 ? hosts->own : (uint32_t)slot, &host)) return -EHOSTUNREACH;
     long result = connect_to_host(hosts, fd, port, host, to);
     bool may_be_nodes_own = slot < 0 || host.is_here;
-    if (result == -ECONNREFUSED && slot < 0 && hosts->own && hosts->header.is_one_machine && find_host(hosts, 0, &host))
-        result = connect_to_host(hosts, fd, port, host, to);
+    int others = slot < 0 && hosts->header.is_one_machine ? MOST_HOSTS_TRIED : 0;
+    for (host.next_host = 0; result == -ECONNREFUSED && others-- && find_host(hosts, host.next_host, &host);)
+        if (host.host != hosts->own) result = connect_to_host(hosts, fd, port, host, to);
     return result == -ECONNREFUSED && may_be_nodes_own && !is_door(to.port) ? NOT_OURS : result;
 }
 

@@ -41,7 +41,7 @@ struct hosts_header {
     uint64_t is_one_machine; /* the job has asked for no more than one node */
 };
 struct slot_host {
-    uint32_t host, is_here;
+    uint32_t host, next_host, is_here;
 };
 
 /* What a process writes to the proxy's `tcp.socket`. The answer is an int32_t: 0 or an errno. */

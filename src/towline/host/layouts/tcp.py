@@ -54,3 +54,12 @@ class HostsHeader(ctypes.Structure):
         ("token", ctypes.c_uint64),
         ("is_one_machine", ctypes.c_uint64),
     ]
+
+
+class SlotHost(ctypes.Structure):
+    __slots__ = ()
+    _fields_ = [
+        ("host", ctypes.c_uint32),
+        ("next_host", ctypes.c_uint32),
+        ("is_here", ctypes.c_uint32),
+    ]

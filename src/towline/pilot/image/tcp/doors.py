@@ -25,6 +25,7 @@ from towline.pilot.image.tcp.names import Name, fields_of, plain
 from towline.pilot.image.tcp.relay import Relay
 
 _MOST_DOORS, _MOST_CONNECTIONS = 32, 256
+_FIRST_OPEN_PORT = 1024  # a proxy may have a right to lower ones that its job lacks
 _LOOK_EVERY_S, _READINGS = 1.0, 5
 _MAPPED = bytes(10) + b"\xff\xff"
 
@@ -65,7 +66,7 @@ class Doors:
             earlier[1].cancel()
             await asyncio.wait([earlier[1]])
         at = fields_of(listener).own
-        if len(self._open) == _MOST_DOORS or not self._mark(at.port):
+        if len(self._open) == _MOST_DOORS or at.port < _FIRST_OPEN_PORT or not self._mark(at.port):
             return
         self._watching = self._watching or self._tasks.start(self._watch())
         with contextlib.suppress(OSError):

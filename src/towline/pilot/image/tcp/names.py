@@ -6,7 +6,7 @@ import secrets
 import socket
 import struct
 
-from towline.host.layouts.tcp import SEND_BUFFER_BYTES, HostsHeader, TcpName
+from towline.host.layouts.tcp import SEND_BUFFER_BYTES, HostsHeader, SlotHost, TcpName
 from towline.pilot.contracts import NodeContext
 from towline.protocol.cells import cells_of
 from towline.protocol.queue_nodes import nodes_of
@@ -54,7 +54,8 @@ class Names:
     def write_hosts(self, context: NodeContext) -> None:
         spec, here = context.launch.spec, set(context.launch.nodes[context.node].ranks)
         header = HostsHeader(self._token, not spec.batch or len(nodes_of(spec)) == 1)
-        hosts = (struct.pack("II", cell.slots[0], cell.slots[0] in here) * len(cell.slots) for cell in cells_of(spec))
+        cells = (cell.slots for cell in cells_of(spec))
+        hosts = (bytes(SlotHost(slots.start, slots.stop, slots.start in here)) * len(slots) for slots in cells)
         (context.run_dir / "hosts").write_bytes(bytes(header) + b"".join(hosts))
 
     def address(self, name: Name, copy: int = 0) -> bytes:

@@ -137,7 +137,7 @@ class Relay:
 
     def half_of(self, key: Key, end: socket.socket) -> Half | None:
         """A connection that has lost an end may share its key with a later one, so the kernel's names decide."""
-        for half in self.halves:
+        for half in list(self.halves):  # this runs in a thread
             is_candidate = half.key == key and not events_of(half.sock) & select.POLLHUP
             if is_candidate and half.sock.getsockname() == end.getpeername():
                 return half
