@@ -102,6 +102,7 @@ class Cut:
     due_s: float = math.inf  # of its write, and then of its copy
     is_queued: bool = False  # its copy waits for its turn, and so can still go anywhere
     counts_at_s: float = 0.0  # expected
+    is_for_safety: bool = False  # see `transfers/safety.py`
     is_worth_waiting: bool = True  # its job waits for the cut's turn on a link, even if it has slots again
     was_interrupted: bool = False  # its copy was interrupted, so an unknown part of it has been sent
 
@@ -172,6 +173,7 @@ class Stay:
     site: Site | None = None  # None if it spans
     leave_at_s: float = math.inf  # from then on it may leave, ahead of a wall limit
     must_leave_s: float = -math.inf  # when its last cut has to begin. Until that is planned, it is at once
+    safety_cut_s: float = 0.0  # how long that of `transfers/safety.py` took
     slots_due_to_others: int = 0  # that jobs will need which must leave before it
     lent_at_s: float = -math.inf  # when it was started in slots that another job had reserved, if by an earlier leader
     knew_components: bool = False  # when its ranks were shared out

@@ -13,7 +13,7 @@ from towline.scheduler.fit import Room
 from towline.scheduler.jobs import Gang, Job
 from towline.scheduler.sites import SHORT_S, Pilot, Site
 from towline.scheduler.state import State
-from towline.scheduler.transfers import routes
+from towline.scheduler.transfers import routes, safety
 from towline.scheduler.transfers.copies import Copies
 
 LINK_USE = 0.9  # of an uplink, for planned departures, less the share that all moves take of all uplinks
@@ -32,6 +32,7 @@ class Departures:
         self._state = state
         self._copies = copies
         self._may_leave: dict[Site, list[Job]] = {}  # by deadline
+        self.want_safety_cut: dict[Job, None] = {}
 
     def expect(self, job: Job) -> None:
         """A first guess for a job that has just started."""
@@ -74,7 +75,7 @@ class Departures:
 
     def plan(self) -> None:
         state, now_s = self._state, self._state.now_s
-        self._may_leave, state.next_departure_s = {}, math.inf
+        self._may_leave, self.want_safety_cut, state.next_departure_s = {}, {}, math.inf
         gangs = {job: job.gang for job in state.placed if job.gang and job.phase == "running"}
         gangs = {
             job: gang for job, gang in gangs.items() if not self._plan_by_legs(job, gang) and job.cuts.are_possible
@@ -86,7 +87,8 @@ class Departures:
         last_first = sorted(deadlines_s, key=lambda job: (deadlines_s[job], job.left_s(now_s)), reverse=True)
         for job in last_first:
             gang = gangs[job]
-            may_s = must_s = latest_s = deadlines_s[job] - costs.usual_margin_s(job, gang, state.timing)
+            margin_s = max(costs.usual_margin_s(job, gang, state.timing), safety.LAST_CUTS * job.stay.safety_cut_s)
+            may_s = must_s = latest_s = deadlines_s[job] - margin_s
             departure = job.departure if job.departure and not job.departure.optional else None
             if departure and (job.cuts.last or not job.is_warned):
                 departure.is_last_chance |= latest_s <= now_s
@@ -107,6 +109,10 @@ class Departures:
                 may_s = min(may_s, max(link_until_s[site], deadlines_s[job] - EARLIEST * site.life_s))
             job.stay.leave_at_s = may_s = min(may_s, must_s)
             job.stay.must_leave_s = must_s
+            if (safety_s := safety.due_s(state, job)) <= now_s:
+                self.want_safety_cut[job] = None
+            else:
+                state.next_departure_s = min(state.next_departure_s, safety_s)
             if departure:
                 departure.is_last_chance |= latest_s <= now_s
                 state.next_departure_s = min(state.next_departure_s, must_s if must_s > now_s else math.inf)

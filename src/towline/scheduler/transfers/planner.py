@@ -49,12 +49,13 @@ class Transfers:
         self.boundaries.answer(has_placed)
         self.departures.leave_while_links_are_free()
         self.writes.for_departures()
+        self.writes.for_safety(self.departures.want_safety_cut)
         self.writes.periodic()
         self.copies.periodic()
 
     def started(self, job: Job, age_s: float) -> None:
         job.cuts.last_cut_s = self._state.now_s - age_s
-        job.cuts.inherited_s = 0.0
+        job.cuts.inherited_s = job.stay.safety_cut_s = 0.0
         legs.note_start(job)
         self._state.set_pace(job)
         self.departures.expect(job)
@@ -119,6 +120,8 @@ class Transfers:
         cuts.failures, cuts.last_cut_s, cuts.replaced = 0, cut.asked_s, None
         cut.number, cut.sites, cuts.held = event.cut, sites or cut.sites, None
         was_parked = cut.parked
+        if cut.is_for_safety:  # its length may show that the job has to leave sooner
+            job.stay.safety_cut_s, state.next_departure_s = state.now_s - cut.asked_s, state.now_s
         if cut.parked and self.departures.take_back(job):
             cut.parked = cut.stops_once_counted = False
         if cut.copy_to or state.copies < 2:
