@@ -23,6 +23,7 @@ void shim_release_handlers(void) {}
 int shim_connect(const char *name, int socket_type) { return -1; }
 void shim_close_fd(int fd) {}
 void tell_proxy(const char *what, long number) {}
+ssize_t write_to_any(int fd, const void *at, size_t bytes) { return bytes; }
 
 static long pretend(long number, long a, long b, long c, long d, long e, long f) {
     if (number == SYS_read) memset((char *)b, '!', c); /* the longest refusal */
