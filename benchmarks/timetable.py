@@ -63,7 +63,7 @@ def _pilots(name, count, luck, offered_after_s):
             start_s, end_s = end_s + GAP_S + offered_after_s, end_s + GAP_S + life_s
 
 
-def _site(name, size, hosts_bytes_s, median_loss):
+def _site(name, size, hosts_bytes_s, median_loss, sigma):
     life_s, notice_s = SITES[name]
     return {
         "name": name,
@@ -88,12 +88,14 @@ def _site(name, size, hosts_bytes_s, median_loss):
         "rank_cut_s": 0.008,
         "rank_costs_sigma": 0.2,
         "writing_slows_by": 0.6,
-        "computers": {"count": size.computers, "median_loss": median_loss, "sigma": 1.0, "changes_every_s": 400},
+        "computers": {"count": size.computers, "median_loss": median_loss, "sigma": sigma, "changes_every_s": 400},
         "exchange_us": 0,
     }
 
 
-def timetable(name, seed, *, ends_seed=None, hosts_speed=1.0, offered_after_s=3, median_loss=0.007, submitting_s=6):
+def timetable(
+    name, seed, *, ends_seed=None, hosts_speed=1.0, offered_after_s=3, median_loss=0.007, sigma=1.0, submitting_s=6
+):
     """The pilots' ends follow `ends_seed` if that is given, and all other luck follows `seed`."""
     size, luck = SIZES[name], random.Random(f"{seed}/hosts")
     ends_luck = random.Random(seed if ends_seed is None else ends_seed)
@@ -117,7 +119,9 @@ def timetable(name, seed, *, ends_seed=None, hosts_speed=1.0, offered_after_s=3,
         "faults": [{"kind": "coordinator_crash", "at_s": 347, "duration_s": 3}] * (name != "eighth"),
         "initial_pilots": [each for site in SITES for each in _pilots(site, size.pilots, ends_luck, offered_after_s)],
         "sites": [
-            _site(site, size, [hosts_speed * luck.uniform(*HOST_BYTES_S) for _ in range(size.hosts)], median_loss)
+            _site(
+                site, size, [hosts_speed * luck.uniform(*HOST_BYTES_S) for _ in range(size.hosts)], median_loss, sigma
+            )
             for site in SITES
         ],
         "links": [{"between": pair, "rtt_ms": 24, "bytes_s": 1e12} for pair in itertools.combinations(SITES, 2)],
@@ -174,6 +178,7 @@ def main():
     parser.add_argument("--hosts-speed", type=float, default=1.0, help="the share of plain TCP that stores reach")
     parser.add_argument("--offered-after-s", type=float, default=3, help="from a pilot's start until it gets work")
     parser.add_argument("--median-loss", type=float, default=0.007, help="of a computer's speed")
+    parser.add_argument("--sigma", type=float, default=1.0, help="of that loss. At 2, a few have half their speed")
     parser.add_argument("--submitting-s", type=float, default=6, help="until the scheduler hears of the members")
     options = vars(parser.parse_args())
     sizes, count, first, last, processes = map(options.pop, ("sizes", "seeds", "first_seed", "last", "processes"))

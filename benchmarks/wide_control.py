@@ -1,6 +1,6 @@
 """The control plane of the main job at full width, on one machine: its real daemons and timetable, with stand-in nodes.
 
-python -m benchmarks.wide_control [--pilots 110 --members 300 --hosts 15] [--keep DIR]
+python -m benchmarks.wide_control [--pilots 110 --members 300 --hosts 15] [--marlins-speed 0.55] [--keep DIR]
 
 A stand-in reports what a member of 512 ranks would, and takes as long to start, to be cut and to be restored. But it
 stores only a few kilobytes. The leader and a store host are killed in the storm. The run takes about ten minutes.
@@ -41,6 +41,7 @@ from towline.store.client import StoreClient
 
 NODES, SLOTS, IMAGE_BYTES = 8, 64, 720_000_000
 WORK_S, ESTIMATE_S, START_S, RESTORE_S, CUT_S = 480, 432, 9, 4, 3
+PACE_NOISE = 0.06  # about what separate machines showed
 SUBMIT_AT_S, KILL_LEADER_AT_S, KILL_HOST_AT_S, MOST_S, LOOK_S = 30, 347, 372, 900, 15
 
 
@@ -82,7 +83,8 @@ class StandIn(StubProxy):
         gap_s = FIRST_PACE_S
         while True:
             await asyncio.sleep(gap_s)
-            nodes = [orders.NodePace(random.gauss(700, 5), 0.95) for _ in hosted.launch.nodes]
+            pace = 700 * self.speed * random.gauss(1, PACE_NOISE)
+            nodes = [orders.NodePace(pace, 0.95) for _ in hosted.launch.nodes]
             self._report(hosted, orders.Paced(incarnation=hosted.launch.incarnation, span_s=gap_s, nodes=nodes))
             gap_s = min(1.5 * gap_s, self._network.deployment.timing.pace_gap_s)
 
@@ -120,7 +122,8 @@ async def run_pilots(home, name, layout, start_at):
     await asyncio.gather(keep_listing(), *map(one_after_another, range(len(timetable.first_ends_s))))
 
 
-def site_process(path, name, layout, start_at):
+def site_process(path, name, layout, start_at, speed):
+    StandIn.speed = speed
     uvloop.run(run_pilots(Home(path), name, layout, start_at))
 
 
@@ -195,6 +198,7 @@ def main():
     parser.add_argument("--pilots", type=int, default=110, help="at each site")
     parser.add_argument("--hosts", type=int, default=15, help="at each site")
     parser.add_argument("--seed", type=int, default=1, help="of the timetable")
+    parser.add_argument("--marlins-speed", type=float, default=1.0, help="of that site's nodes, beside the others'")
     parser.add_argument("--keep", type=Path, help="leave the deployment and its logs here")
     parser.set_defaults(sites=3, computers=1, controls=0, stretch=1, nodes=NODES, slots=SLOTS)
     parser.set_defaults(
@@ -206,7 +210,8 @@ def main():
         write_home(path := Path(top) / "home", layout := lay_out(args), str(top))
         start_at = time.time() + 15
         for name in layout.sites:
-            multiprocessing.Process(target=site_process, args=(path, name, layout, start_at), daemon=True).start()
+            facts = path, name, layout, start_at, args.marlins_speed if name == "marlin" else 1.0
+            multiprocessing.Process(target=site_process, args=facts, daemon=True).start()
         uvloop.run(measure(Home(path), layout, args.members, start_at))
 
 

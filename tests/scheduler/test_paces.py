@@ -17,9 +17,11 @@ MEMBERS, GAP_S = "abcdefgh", 20
 class Ensemble(Bench):
     """Each pilot has one node of its own name, and each member begins on the pilot of its name. Cuts take no time."""
 
-    def __init__(self, spares="y", time_s=36_000, speed=lambda job, host: 1.0, noise=0.02):
+    def __init__(self, spares="y", time_s=36_000, speed=lambda job, host: 1.0, noise=0.02, takes_turns=True):
         super().__init__(Timing(idle_pilot_s=1e6), a=site(node_limit=len(MEMBERS) + len(spares)))
         self.hosts, self.moves, self.periodic, self._cuts = {job: job for job in MEMBERS}, [], [], 0
+        if not takes_turns:
+            self.scheduler.hasten_laggards = lambda: None
         self.speed, self._noise, self._luck = speed, noise, random.Random(1)
         news = [self.running("a", host, host_name=host) for host in MEMBERS + spares]
         for job in MEMBERS:
@@ -93,7 +95,6 @@ def test_a_member_that_has_to_move_takes_a_node_that_is_not_known_to_be_slow():
         pytest.param({"noise": 0.15}, id="noise"),
         pytest.param({"speed": slow_at("c", 0.98)}, id="too little"),
         pytest.param({"speed": lambda job, host: 1 + MEMBERS.index(job) / 4}, id="a sweep"),
-        pytest.param({"speed": slow_at("c", 0.9), "spares": ""}, id="no spare"),
     ],
 )
 def test_nobody_moves_for(case):
@@ -124,7 +125,7 @@ def test_a_member_that_is_slow_by_itself_is_moved_once_and_its_nodes_are_cleared
 
 @pytest.mark.parametrize("time_s", [36_000, 300], ids=["within the estimate", "beyond it"])
 def test_the_member_that_slow_nodes_have_put_behind_gets_the_one_free_slot(time_s):
-    ensemble = Ensemble(spares="", time_s=time_s, speed=slow_at("f", 0.9))
+    ensemble = Ensemble(spares="", time_s=time_s, speed=slow_at("f", 0.9), takes_turns=False)
     ensemble.run(600)
     for host in "bf":
         ensemble.scheduler.tell(ensemble.now_s, ensemble.running("a", host, ends_in_s=3, warned=True))
@@ -152,7 +153,7 @@ def test_no_periodic_cut_is_taken_just_before_the_end():
 
 
 def test_a_member_beyond_its_estimate_displaces_nobody_if_a_free_pilot_will_see_it_out():
-    ensemble = Ensemble(spares="y", time_s=3000, speed=slow_at("f", 0.9))
+    ensemble = Ensemble(spares="y", time_s=3000, speed=slow_at("f", 0.9), takes_turns=False)
     ensemble.scheduler.tell(ensemble.now_s, ended("a", "y", "released"))
     ensemble.run(4000)
     ensemble.scheduler.tell(ensemble.now_s, ensemble.running("a", "f", ends_in_s=3, warned=True))
@@ -189,3 +190,37 @@ def test_each_of_many_members_leaves_more_time_for_its_last_cut():
     store_s, few_s = costs.store_s(job, job.gang.sites), costs.margin_s(job, job.gang.sites, timing)
     job.user.slots = 300
     assert 0.9 * store_s < costs.margin_s(job, job.gang.sites, timing) - few_s < 1.5 * store_s
+
+
+def test_members_take_turns_on_nodes_of_half_the_speed_if_no_others_are_free():
+    ensemble = Ensemble(spares="", time_s=2000, speed=slow_at("cd", 0.5))
+    ensemble.run(1600)
+    lefts_s = [job.likely_left_s(ensemble.now_s) for job in ensemble.scheduler.state.jobs.values()]
+    assert max(lefts_s) - min(lefts_s) < 100 and max(lefts_s) < 700  # c and d would have had 1,200 s left
+    assert len(ensemble.moves) < 60
+
+
+def test_turns_on_a_node_that_is_a_little_slower_are_long():
+    ensemble = Ensemble(spares="", speed=slow_at("c", 0.9))
+    ensemble.run(20_000)
+    lefts_s = [job.likely_left_s(ensemble.now_s) for job in ensemble.scheduler.state.jobs.values()]
+    assert max(lefts_s) - min(lefts_s) < 300 and len(ensemble.moves) < 60  # c would have been 2,000 s behind
+
+
+def test_a_member_that_has_met_slow_nodes_twice_is_not_taken_to_be_slow_by_itself_for_good():
+    ensemble = Ensemble(spares="y", speed=slow_at("cy", 0.7))
+    ensemble.run(400)
+    pace = ensemble.scheduler.state.jobs["c"].pace
+    assert pace.own_speed < 0.75
+    ensemble.speed = slow_at("", 1.0)
+    ensemble.run(1000)
+    assert pace.own_speed > 0.9
+
+
+def test_a_new_leader_knows_which_members_slow_nodes_have_put_behind():
+    ensemble = Ensemble(spares="", speed=slow_at("c", 0.9), takes_turns=False)
+    ensemble.run(600)
+    after = Bench(a=site())
+    after.scheduler.recall(after.now_s, ensemble.scheduler.experience(ensemble.now_s))
+    after.submit("c", 1)
+    assert 45 < after.scheduler.state.jobs["c"].pace.lost_s < 75

@@ -38,6 +38,8 @@ class _HostedLaunch:
 
 
 class StubProxy:
+    speed = 1.0  # of the programs that it leads
+
     def __init__(self, network: Network, store: StoreClient, pilot: PilotId, node: int) -> None:
         self._network, self._store, self._pilot, self._node = network, store, pilot, node
         self._site = network.identity.site
@@ -138,9 +140,9 @@ class StubProxy:
             return self._report(
                 hosted, orders.Broken(incarnation=incarnation, cause=DataUnreadable(str(error), self._name))
             )
-        hosted.began_s = now_s() - done_s
+        hosted.began_s = now_s() - done_s / self.speed
         self._report(hosted, orders.Started(incarnation=incarnation))
-        await asyncio.sleep(float(run_s) - done_s)
+        await asyncio.sleep((float(run_s) - done_s) / self.speed)
         while not all(map(os.path.exists, awaited)):
             await asyncio.sleep(0.05)
         root = await self._write_output(hosted)
@@ -174,6 +176,7 @@ class StubProxy:
         """A snapshot is the seconds that the program has run."""
         writer = self._store.writer(self._site, Hold.of_cut(hosted.launch.incarnation, cut))
         state = await writer.put(secrets.token_bytes(4096))
-        root = await writer.put_manifest(str(now_s() - (hosted.began_s or now_s())).encode(), chunks=[state])
+        done_s = self.speed * (now_s() - (hosted.began_s or now_s()))
+        root = await writer.put_manifest(str(done_s).encode(), chunks=[state])
         await writer.sync()
         return root

@@ -13,6 +13,7 @@ from towline.scheduler import (
     excess,
     experience,
     explain,
+    laggards,
     launching,
     lost_nodes,
     moves,
@@ -123,6 +124,7 @@ class Scheduler:
         self._is_placing = not self.placement.place()
         if self._is_placing:
             return
+        self.hasten_laggards()
         if is_tick or len(state.jobs) <= FEW_JOBS or self._transfers.boundaries.waiting:
             self.improve()
         for site in state.sites.values():
@@ -139,6 +141,9 @@ class Scheduler:
                 break
         is_calm = all(site.open and site.config.budget_slot_hours is None for site in state.sites.values() if site.jobs)
         return max(tick_s, shortest_s) if is_calm else shortest_s
+
+    def hasten_laggards(self) -> None:
+        laggards.hasten(self.state)
 
     def improve(self) -> None:
         moves.improve(self.state)
@@ -236,7 +241,7 @@ class Scheduler:
         return next((each.progress_s for each in cuts if each.number == cut), None)
 
     def experience(self, now_s: float) -> bytes:
-        """What has been learned, for the next leader: at most about 2 kB a site. An old one is nearly as good."""
+        """What has been learned, for the next leader: about 2 kB a site, and 10 more. An old one does too."""
         self.state.advance(now_s)
         return experience.summarize(self.state)
 

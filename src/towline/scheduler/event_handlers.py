@@ -239,6 +239,7 @@ class EventHandlers:
             cuts=Cuts(saved_s=event.progress_s, checkpoint_sites=holders, are_possible=event.uncut_s is None),
             measured=Measured(image=CutCosts(event.state_bytes)),
         )
+        job.pace.lost_s = state.recalled_lost_s.pop(job.id, 0.0)
         baselines.choose(job)
         legs.learn_from_siblings(job)
         if user.jobs and event.time_s != next(iter(user.jobs)).spec.time_s:

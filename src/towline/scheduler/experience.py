@@ -22,6 +22,7 @@ from towline.scheduler.transfers import rates
 EXPERIENCE_VERSION = 1
 MAX_EXPERIENCE_BYTES = 1 << 20
 USERS_KEPT = 1000  # the heaviest
+PACES_KEPT = 1000  # of the jobs whose pace has cost or spared them most
 IMAGES_KEPT = 50  # the slowest to write
 
 Amount = Annotated[float, msgspec.Meta(ge=0, le=1e18)]
@@ -61,6 +62,7 @@ class _Experience(Versioned):
     sites: dict[str, _Site]
     recent_slots: dict[str, Amount]  # by user
     images: list[_Image] = []  # a running job tells its size again only after minutes
+    lost_s: dict[str, Annotated[int, msgspec.Meta(ge=-(10**15), le=10**15)]] = {}  # by job, as in `Pace`
 
 
 def summarize(state: State) -> bytes:
@@ -72,7 +74,9 @@ def summarize(state: State) -> bytes:
         for ranks, each in user.images.items()
     )
     largest = heapq.nlargest(IMAGES_KEPT, images, key=lambda image: image.store_s)
-    return msgspec.msgpack.encode(_Experience(EXPERIENCE_VERSION, sites, dict(heaviest), largest))
+    paced = ((job.id, whole_s) for job in state.jobs.values() if (whole_s := round(job.pace.lost_s)))
+    lost_s = dict(heapq.nlargest(PACES_KEPT, paced, key=lambda item: abs(item[1])))
+    return msgspec.msgpack.encode(_Experience(EXPERIENCE_VERSION, sites, dict(heaviest), largest, lost_s))
 
 
 def _summarize_site(site: Site, now_s: float) -> _Site:
@@ -97,6 +101,7 @@ def recall(state: State, data: bytes) -> None:
     """Sites that have since left the deployment are skipped, and new ones keep their first guesses."""
     experience = _decode(data)
     state.recent_slots.update(experience.recent_slots)
+    state.recalled_lost_s.update(experience.lost_s)
     for image in experience.images:
         costs = CutCosts(image.size_bytes, 0.0, image.pause_s or None, image.store_s, None, image.resident_bytes)
         state.recalled_images.setdefault(image.user, {})[image.ranks] = costs

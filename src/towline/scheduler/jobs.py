@@ -201,6 +201,7 @@ class Pace:
     own_speed: float = 1.0  # less, once a move has failed to make it faster
     left: Gang | None = None  # for its pace, until that move has been judged
     left_at_speed: float = 0.0
+    has_moved: bool = False  # from `left`, and not again
     # The rest is of its present gang.
     measured_s: float = 0.0
     mean: float = 0.0  # in exchanges a second

@@ -11,6 +11,7 @@ import math
 from collections import defaultdict
 from statistics import median
 
+from towline.scheduler import costs
 from towline.scheduler.events import JobPaced
 from towline.scheduler.jobs import Gang, Job, Kin
 from towline.scheduler.sites import Node, Site
@@ -21,7 +22,7 @@ MEASUREMENTS_KEPT = 10  # in the moving means
 LEAST_MEASUREMENTS = 4  # of full length, before a gang's nodes are judged
 WIDEST_SPREAD = 0.05  # kin are alike if half of them are so near to the median of their site
 SLOWER = 0.03  # the least difference in speed that is acted on
-DOUBT = 2  # standard errors
+DOUBT, PLAIN = 2, 5  # standard errors: that a mean may be off by, and beyond which it needs no further proof
 CHANCE = 7  # `lost_here_s` is a cumulative sum, which noise alone takes so far once in about e^(2 * CHANCE) tries
 FASTEST = 2.0  # a higher speed shows a cheaper phase of the program
 SUSPECT_FOR_PATIENCES = 40
@@ -42,12 +43,14 @@ def note(state: State, job: Job, event: JobPaced) -> None:
         speed = min(event.exchanges_per_s / pace.kin.pace, FASTEST)
         pace.lost_s += span_s * (1 - speed)
         pace.lost_here_s = max(pace.lost_here_s + span_s * (pace.own_speed - SLOWER - speed), 0.0)
+        state.changed |= plain_speed(state, job, costs.usual_move_s(job)) is not None
 
 
 def start_afresh(job: Job) -> None:
     pace = job.pace
     pace.measured_s = pace.mean = pace.variance = pace.lost_here_s = 0.0
-    pace.most_speed = None
+    pace.most_speed, pace.has_moved = None, pace.left is not None and not pace.has_moved
+    pace.left = pace.left if pace.has_moved else None  # after a further move, the trial would show nothing
 
 
 def review(state: State) -> None:
@@ -98,14 +101,35 @@ def _judge(state: State, job: Job, kin: Kin) -> float:
     count, speed = min(pace.measured_s / state.timing.pace_gap_s, MEASUREMENTS_KEPT), pace.mean / kin.pace
     if count < LEAST_MEASUREMENTS:
         return 0.0
+    if speed - _error(state, job, kin) * PLAIN > pace.own_speed + SLOWER:  # so it had met slow nodes twice
+        pace.own_speed = min(speed, 1.0)
     if pace.left and pace.left is not job.gang:
-        if speed < pace.left_at_speed + SLOWER:
+        is_explained = job.gang is not None and speed_on(job, job.gang) < speed + 2 * SLOWER < 1
+        if speed < pace.left_at_speed + SLOWER and not is_explained:
             pace.own_speed = min(pace.own_speed, speed)
             for host in _hosts(pace.left):
                 pace.left.main_site.slow_hosts.pop(host, None)
         pace.left = None
-    pace.most_speed = speed + DOUBT * math.sqrt(max(pace.variance / kin.pace**2, kin.variance) / count)
+    pace.most_speed = speed + DOUBT * _error(state, job, kin)
     return pace.most_speed
+
+
+def _error(state: State, job: Job, kin: Kin) -> float:
+    count = min(job.pace.measured_s / state.timing.pace_gap_s, MEASUREMENTS_KEPT)
+    return math.sqrt(max(job.pace.variance / kin.pace**2, kin.variance) / count)
+
+
+def plain_speed(state: State, job: Job, cost_s: float) -> float | None:
+    """The most that its speed can be, if that is so low that one measurement shows it, and has cost half a move."""
+    pace, kin = job.pace, job.pace.kin
+    if pace.left or not (kin and kin.pace and is_measured(state, job) and pace.lost_here_s > cost_s / 2):
+        return None
+    speed, error = pace.mean / kin.pace, _error(state, job, kin)
+    return speed + DOUBT * error if speed + PLAIN * error < pace.own_speed - SLOWER else None
+
+
+def is_measured(state: State, job: Job) -> bool:
+    return job.pace.measured_s >= state.timing.pace_gap_s
 
 
 def proven_speed(state: State, job: Job, cost_s: float) -> float | None:
@@ -130,3 +154,9 @@ def speed_on(job: Job, gang: Gang) -> float:
     """The speed that the job's kin are expected to have there."""
     site_speeds = job.pace.kin.site_speeds if job.pace.kin else {}
     return min((site_speeds.get(node.pilot.site, 1.0) * node_speed(node) for node, _ in gang.parts), default=1.0)
+
+
+def speed_in_place_of(job: Job, other: Job) -> float:
+    """The speed that the job would have on the nodes of one of its kin, which has been measured there."""
+    kin = other.pace.kin
+    return job.pace.own_speed * other.pace.mean / kin.pace / other.pace.own_speed if kin and kin.pace else 0.0

@@ -8,7 +8,7 @@ import math
 from collections import Counter, deque
 from collections.abc import Iterable
 
-from towline.scheduler import aiming, costs, crowding, legs, queue, reservations, sharing, turns, uncounted
+from towline.scheduler import aiming, costs, crowding, legs, paces, queue, reservations, sharing, turns, uncounted
 from towline.scheduler.fit import Room
 from towline.scheduler.jobs import Claim, Gang, Job, User
 from towline.scheduler.sites import Site
@@ -63,6 +63,11 @@ def _moves_behind(job: Job, now_s: float) -> float:
     """How far the job is behind most of its ensemble, as a multiple of the cost of a move."""
     behind_s = job.likely_left_s(now_s) - job.user.behind_s
     return behind_s / costs.usual_move_s(job) if 0 < behind_s < math.inf else 0.0
+
+
+def _worth(job: Job, gang: Gang, now_s: float) -> float:
+    """Less on nodes that are clearly slower."""
+    return costs.worth(job, gang, now_s) * min(paces.speed_on(job, gang) + paces.SLOWER, 1.0)
 
 
 class Placement:
@@ -261,14 +266,14 @@ class Placement:
         if not ahead:
             return False
         if free := Room(state, job).best():
-            usual_worth = costs.worth(job, free, now_s)
+            usual_worth = _worth(job, free, now_s)
         elif (home := job.stay.site) and home.waits.typical_s < costs.usual_move_s(job) and job.can_use(home):
             usual_worth = 1 / (1 + costs.site_overhead(job, home))  # slots will come there, for the other member
         else:
             return False
         at_once = min(MOVES_AT_ONCE + behind_moves // MOVES_PER_TRADE, MOST_TRADES)
         least_worth = usual_worth * (1 + costs.usual_move_s(job) / max(job.stay_left_s(now_s), 1.0))
-        safer = (other for other in ahead if other.gang and costs.worth(job, other.gang, now_s) > least_worth)
+        safer = (other for other in ahead if other.gang and _worth(job, other.gang, now_s) > least_worth)
         why = "it had time in hand, and gave its safer slots to job"
         return self._displace(job, safer, why, at_once, is_trade=True)
 

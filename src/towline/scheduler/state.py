@@ -39,6 +39,7 @@ class State:
         self.backlog = Backlog()  # these are not among `jobs`
         self.users: dict[str, User] = {}
         self.recent_slots: dict[str, float] = {}  # a moving average for each user, also after their last job
+        self.recalled_lost_s: dict[JobId, float] = {}  # as in `Pace`, until each job has been told of
         self.recalled_images: dict[str, dict[int, CutCosts]] = {}  # an earlier leader's `User.images`, until needed
         self.pilots: dict[PilotId, Pilot] = {}
         # Late news of these must not bring them back. Each has the slot-seconds that were guessed for it.

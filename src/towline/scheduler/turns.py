@@ -48,7 +48,7 @@ def with_time_in_hand(state: State, job: Job) -> Iterator[Job]:
 def well_ahead(state: State, job: Job) -> list[Job]:
     """If the job has run and is behind most of its ensemble, the members that are far ahead of it."""
     now_s, left_s = state.now_s, job.likely_left_s(state.now_s)
-    if not job.progress.base_s or not max(job.user.behind_s, job.user.horizon_s) <= left_s < math.inf:
+    if not job.done_s(now_s) or not max(job.user.behind_s, job.user.horizon_s) <= left_s < math.inf:
         return []
     kind = (job.slots, job.spec.priority)
     alike = (

@@ -86,6 +86,9 @@ class _OneSite(Scheduler):
     def improve(self) -> None:
         pass
 
+    def hasten_laggards(self) -> None:
+        pass
+
 
 def _pin(job: Job, site: Site) -> None:
     job.per_node, job.spec.sites = {site: site.config.slots_per_node}, [site.name]
