@@ -70,3 +70,19 @@ async def test_a_random_program(two_sites, tmp_path, program, seed):
     exited = await rig.launch(spec, nodes[1:], checkpoint).report(Exited)
     assert exited.failure is None, await rig.printed(exited, "stderr")
     assert files_in(await rig.fetch(exited)) == expected
+
+
+LAST_LINES = """#!/bin/bash
+mkfifo log.pipe
+awk '{ system("sleep 0.2"); print; fflush() }' log.pipe >log &
+exec >log.pipe
+echo first; srun -n 1 echo second; rm log.pipe
+"""
+
+
+async def test_a_filter_behind_a_named_pipe_writes_its_last_lines_after_the_scripts_end(rig, tmp_path):
+    (inputs := tmp_path / "in").mkdir()
+    (inputs / "job.sh").write_text(LAST_LINES)
+    (inputs / "job.sh").chmod(0o755)
+    exited = await rig.launch(await spec_of(rig, inputs), await rig.add_nodes("a")).report(Exited)
+    assert (await rig.fetch(exited) / "log").read_text() == "first\nsecond\n"
