@@ -113,7 +113,7 @@ With 24 workers, the 7,992 tests took 21 min 21 s on a virtual machine of 32 cor
 Of its 15 failures, none was a limit that had run out. The aim of 20 minutes is not shown, and neither are three passes in a row.
 With 18 workers, a later check took 15 min 38 s and about 4 minutes of set-up, and two of its tests failed.
 After the fixes above, all 8,238 tests ended as they should in one run, but it took 23 min 24 s. That was on another machine, with single tests beside it. Why it was slower was not examined.
-The costs were recorded in the overloaded run and halved, so they give only the order. The longest tests were not trimmed, and stock's answers other than Slurm's are not kept.
+The longest tests were not trimmed, and stock's answers other than Slurm's are not kept.
 
 On that machine three runs of about `18528a26` took 22 to 23.5 minutes without set-up. The code is not the cause. Four samples ran there side by side at `1f2d0dd5` and at `18528a26`, once each:
 
@@ -123,3 +123,9 @@ On that machine three runs of about `18528a26` took 22 to 23.5 minutes without s
 | Four of `end_to_end/test_survival.py`, in labs | 128 | 119 |
 | `store/test_carrying.py` | 82 | 83 |
 | `coordinator/test_churn.py` | 55 | 55 |
+
+Nor is the order. Most costs were recorded anew on a busy machine, and a model of xdist dealt those tests out to 18 workers. With the old costs the run was 3.7% longer than the work divided by 18, and with the new ones 1.7%.
+**So 20 minutes on that machine need about 12% less work, or more workers.** Neither was tried: the first tests less, and the second brings chance failures.
+
+To find more state that one test leaves to the next, the globals of all modules and the settings of logging were compared around one case of about 2,000 short tests. Only those notes, the simulation's list of open scenes, and the garbage collector's
+settings or callbacks changed.
