@@ -26,7 +26,7 @@ polls have to do the work in any case. Following checkpoints, as `run` does, was
 rejected: a status file in a checkpoint would get out before the output counts.
 
 **Drivers that only watch files** waited for ever, so the stand-ins now also leave one background process that polls. Left to race with them, it would have
-made `sacct` read `COMPLETING` after `towline wait`, and let `sbatch` copy half of a job's files. So it polls only while no stand-in submits or polls, and those wait for a poll that it has begun.
+made `sacct` read `COMPLETING` after `towline wait`, and let `sbatch` copy half of a job's files. So it polls only while no stand-in submits or polls, and those wait up to 30 s for a poll that it has begun. Without that bound, a terabyte on its way back would hold up every `sbatch`.
 It asks every 2 s rather than waiting on the coordinator, since a driver that does poll should get there first. After a minute without an answer it
 executes itself again, or it would sit out an upgrade with old code while its lock kept a new one from starting.
 

@@ -20,9 +20,10 @@ def test_the_files_of_members_and_of_next_legs_come_unasked_and_the_watcher_then
     (towline.cwd / "last").write_text("#!/bin/sh\ncat done_1 done_2 >all\n")
     sh("sbatch -a 1-2 --wrap 'echo $SLURM_ARRAY_TASK_ID >done_$SLURM_ARRAY_TASK_ID'")
     wait_for("done_1", "done_2")
+    wait_until(lambda: not sh("squeue -h"), 300)
     sh("sbatch --wrap 'sbatch last'")
     wait_for("all")
-    assert sh("sacct -n -S now-1day -o State").split() == ["COMPLETED"] * 4
+    wait_until(lambda: sh("sacct -n -S now-1day -o State").split() == ["COMPLETED"] * 4, 300)
     assert sh("cat all") == "1\n2\n"
 
     def has_no_watcher():
@@ -31,3 +32,11 @@ def test_the_files_of_members_and_of_next_legs_come_unasked_and_the_watcher_then
             return is_free
 
     wait_until(has_no_watcher)
+
+
+def test_the_watcher_gives_way_to_stand_ins_and_holds_none_up_for_ever(tmp_path):
+    ledger = Ledger(tmp_path)
+    with ledger.without_watcher() as one, ledger.without_watcher() as another, ledger.watchers_turn() as has_turn:
+        assert one and another and not has_turn
+    with ledger.watchers_turn() as has_turn, ledger.without_watcher(0.1) as is_alone:
+        assert has_turn and not is_alone

@@ -19,6 +19,7 @@ from towline.protocol.versions import decode_versioned
 ENTRY_VERSION = 1
 KEPT_S = 30 * 86400  # after the job's end
 UNENDED = ("PENDING", "RUNNING", "COMPLETING")
+_WATCHERS_POLL_S = 30.0
 _LOCK = struct.Struct("hhqqi4x")
 
 
@@ -119,9 +120,19 @@ class Ledger:
         """Yields False if anybody is `without_watcher`."""
         return self._locked(fcntl.F_OFD_SETLK, fcntl.F_WRLCK, [1], 1, "watcher-lock")
 
-    def without_watcher(self) -> contextlib.AbstractContextManager[bool]:
-        """Waits until the watcher's poll is over, and keeps it from the next."""
-        return self._locked(fcntl.F_OFD_SETLKW, fcntl.F_RDLCK, [1], 1, "watcher-lock")
+    @contextlib.contextmanager
+    def without_watcher(self, wait_s: float = _WATCHERS_POLL_S) -> Iterator[bool]:
+        """Waits until the watcher's poll is over, and keeps it from the next.
+
+        Yields False if that poll is a long one, as with much output. It is then like any other poll that is under way.
+        """
+        until_s = time.monotonic() + wait_s
+        while True:
+            with self._locked(fcntl.F_OFD_SETLK, fcntl.F_RDLCK, [1], 1, "watcher-lock") as is_alone:
+                if is_alone or time.monotonic() >= until_s:
+                    yield is_alone
+                    return
+            time.sleep(0.05)
 
     def forget_old_jobs(self) -> None:
         for name, at in self._end_times():

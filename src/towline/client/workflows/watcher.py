@@ -1,7 +1,8 @@
 """`python -m towline.client.workflows.watcher`: polls in the background, for a driver that only watches files.
 
 - Each stand-in starts one if a job has not ended and none runs. So a login node that ends it costs only time.
-- It does what `squeue` does, and never at the same time as a stand-in. So those answer as they would without it.
+- It does what `squeue` does. It begins no poll while a stand-in submits or polls, and those wait a while for one that
+  it has begun. So they answer as they would without it.
 - It ends with the last job, or once it has had no answer for an hour.
 """
 
