@@ -58,6 +58,17 @@ Quiet, in turn, three runs each. The change to the streams, and Reno for a serve
 
 The machine's host took four times as much time from that last run as from the other two.
 
+Other shapes at the end of this work, loaded, one run each:
+
+| Hosts a site; their cards; nodes; round trip | Equal hosts | With a slow one |
+|---|---|---|
+| 2; 10 MB/s; 4 of 64 MB; 16 ms | 1.41 | |
+| 5; 30 MB/s; 7 of 300 MB; 30 ms | 1.39 | 1.32, at a tenth |
+| 12; 6 MB/s; 20 of 60 MB; 8 ms | 1.63 | 1.58, at two fifths |
+| 16; 10 MB/s; 16 of 128 MB; 16 ms | 1.74 | |
+
+The last two were not traced. In the last, the nodes' own cards are as full as the hosts', and must also carry the software.
+
 **What stands between this and 1.4.** All three legs now run at 70 to 79 of 80 MB/s. The new pilot is up only 3 to 4 s after the order, and its leg then needs 14.5 s of full cards, with the software. With the launch that is 1.35 to 1.4.
 
 ## The copy beside full cards
@@ -83,6 +94,9 @@ A server now shrinks it only until it has once taken 30 MB/s. The lab has no del
 
 Half of that run's turns were declined, since each waiting block asked for one and a request took two. A node now asks by the size of its last request: 160 turns for 142 requests in the lab, where it was 232 for 160.
 
+The next such run, on other machines, received a chunk in about 60 ms, and asked for 1.03 turns a request. Its write ended after 48.6 s, where the slowest node's plain TCP needed 53.7 when it was timed.
+The copy then trailed the write by 13 s, which was not traced.
+
 ## What was measured and left
 
 **The cost of a byte still grows with the hosts.** With equal cards and bytes for each host, a move cost 26 core-s/GB with two hosts a site and 42 with sixteen (loaded, one run each).
@@ -93,7 +107,8 @@ Half of that run's turns were declined, since each waiting block asked for one a
 | Claims between servers | 960 | 3,800 | Every server was asked about each chunk that a new node awaited |
 | Probes between servers, and from nodes | 1,400 | 3,000 | Each server watches its whole site, and a node probes one whose reply takes over 0.5 s |
 
-A chunk that its old node has only just announced is no longer looked for at once. No single part is large: with eight hosts, the stores' samples were 36% Python, 35% kernel, 12% hashes and ciphers, and 8% handshakes.
+A chunk that its old node has only just announced is no longer looked for at once. In the moves of 138 GB that took the claims from 64,000 to 17,000.
+On slow cards, where chunks are awaited for long and looked for again, it took them only to 3,200 for each GB, and the costs to 25 and 39. No single part is large: with eight hosts, the stores' samples were 36% Python, 35% kernel, 12% hashes and ciphers, and 8% handshakes.
 Most of it is paid by the second and not by the byte. Real cards are ten to thirty times faster, and at an eighth of the main job's size the hosts were 84% idle.
 
 **One link of 400 MB/s at 52 ms.** A log of each fetch shows 1.35 s that do not depend on the size: 0.45 s to walk three levels of manifests, 0.55 s of TCP's slow start, and 0.2 to 0.3 s at the end. For 3.8 GB that alone is 1.14.
