@@ -9,6 +9,7 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
+from tests.pilot.test_early_launches import rank_processes
 from tests.store.steps import write
 from tests.support.stores import Stores
 from towline.host.tasks import Tasks
@@ -38,10 +39,10 @@ def stored_bytes(rig, site):
     return 0
 
 
-def resident_bytes(proxy):
+def resident_bytes(node):
     """A chunk waits in the proxy, or is in its rank already."""
     total = 0
-    for process in (proxy, *proxy.children(recursive=True)):
+    for process in (psutil.Process(node.process.pid), *rank_processes([node])):
         with contextlib.suppress(psutil.NoSuchProcess):
             total += process.memory_info().rss
     return total
@@ -67,12 +68,11 @@ async def test_a_move_is_right_whatever_became_of_the_guess(two_sites, tmp_path,
             next_node.order(EarlyLaunch(launch=early, former=former))
             await asyncio.sleep(0.2)
 
-    proxy = psutil.Process(next_node.process.pid)
-    filled_bytes = 0 if guess == "dead" else resident_bytes(proxy) + (48 << 20)
+    filled_bytes = 0 if guess == "dead" else resident_bytes(next_node) + (48 << 20)
     ordering = None if guess == "late" else asyncio.create_task(repeat_order())
     checkpoint = await run.cut(stay_parked=True, copy_to=["a", "b"])
     ordering = ordering or asyncio.create_task(repeat_order())
-    while stored_bytes(rig, "b") < 64 << 20 or resident_bytes(proxy) < filled_bytes:
+    while stored_bytes(rig, "b") < 64 << 20 or resident_bytes(next_node) < filled_bytes:
         await asyncio.sleep(0.1)
     await run.stop()
     (gates / "go").touch()
