@@ -43,6 +43,7 @@ Each file records one decision: the problem, the options that were tried with th
 - [What a planned move waits for](proxy-moves.md)
 - [Reading a cut once at its source](reading-a-cut-once.md)
 - [Reading a move's memory ahead, at any size](reading-ahead.md)
+- [Why a new node read on three cores, and filling before the root](a-nodes-reading.md)
 - [A checkpoint that reuses a damaged chunk](reused-chunks.md)
 - [Room for outputs and repairs](room-for-outputs-and-repairs.md)
 - [What a small job and a removal cost a store](small-store-requests.md)

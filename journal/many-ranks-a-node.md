@@ -55,6 +55,18 @@ Sending descriptors without waiting would have saved the round trips too, but Li
 - **Copying a rank while the next is described** is deleted. It saved nothing where each rank has a core, since the last copy began after the last description anyway.
 - **Fewer threads for a restore.** With 4 in place of 64, 128 ranks took 1.43, 1.15 and 1.01 s against 1.34, 1.23 and 1.13. Large ranks need the 64.
 
+## A second look at the pause
+
+| Change, with 128 ranks | Gain by itself |
+|---|---|
+| The rings of collectives are looked at in one step, through the mapping. Each of the 16,384 took a system call. | Loaded: 35 to 4 ms |
+| Stepping over the holes of that file | Lost: the ranks have touched every ring, so there are none. |
+| One open for all of a mailbox's rings, and a region's line is parsed once | Not measured apart |
+| The threads that read `smaps` list small ranks' pages too | **Lost, and taken back.** Idle: describing fell from 0.13 to 0.08 s, but those threads went from 0.04 to 0.09 s, waiting for the interpreter's lock. |
+
+Idle, with all but the second row, the pause was 0.29, 0.27 and 0.47 s, against 0.31, 0.30 and 0.30. The host held the machine back in the third run. Of 0.29 s, parking takes 0.01, the messages 0.02, the reports 0.01,
+`smaps` and describing 0.18, and the copies 0.04. To reach 0.2, one C call would have to list a rank's regions and pages, and the copies would have to begin beside the describing.
+
 ## What stands in the way of 0.2 s
 
 The 128 ranks were timed on 16 cores, so eight of them shared each core for their `smaps` and their copies. Describing is serial, at 1.3 ms a rank when loaded, and its profile is flat:

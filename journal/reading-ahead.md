@@ -12,7 +12,7 @@ beginning at the root cost it 11 of 84 s.
 | For how long? | A fixed time; or the early launch's life | The launch's. It has the slots, so it has the memory. |
 | Who calls whom? | The old node, told with the order to cut; or the new one | The new one. See below. |
 
-So the ranks' own memory is **not** filled before the root. What that leaves is decoding, about 0.7 core-s/GB on all of a node's cores. It overlaps with the rest of the copy, which ends
+So at first the ranks' own memory was **not** filled before the root. What that leaves is decoding, about 0.7 core-s/GB on all of a node's cores. It overlaps with the rest of the copy, which ends
 after the write. From the root on, chunks go straight into the ranks, at most 128 MB ahead of them, and a process that waits for a chunk holds no turn that another could use.
 
 **Wrong guess.** The first build kept the old direction, and passed its tests. In `benchmarks.wide_site move` the cards' counters then showed that the new site's hosts sent nothing until the
@@ -37,7 +37,7 @@ Two moves of four ranks in `benchmarks.move`, with counters in the new node's pr
 No byte is fetched twice. The peak is the image and 0.5 to 0.6 GB, at both sizes: that is the bound of the pool of buffers and of the windows, and the pool is emptied once under 1 GB is free.
 For the member of 138 GB, the new ranks once ran 3 s after the count, of 96 s in all. The next section has a later run.
 
-So the overlap would gain at most 1 to 8% of a move, and **it was not built**. It needs each node to send its ranks' mappings and the place of each chunk's pages before the root, outside any manifest,
+So the overlap would gain at most 1 to 8% of a move, and it was not built then. [It has been since.](a-nodes-reading.md#filling-before-the-root) It needs each node to send its ranks' mappings and the place of each chunk's pages before the root, outside any manifest,
 and a second way to restore that starts from those and is later checked against the root.
 
 ## Why the member of 138 GB ran 29 s after it counted

@@ -38,6 +38,22 @@ The review of `deaa6be6` recorded 1.2 s for DMTCP until safe, and 0.65 for its r
 - **Short slices** let a daemon that wakes take a core from a rank sooner, from Linux 6.12 on. Those runs each followed a run without, on memory that the host had backed already, so the gain may not be theirs.
   With 3 × 16 MB they gave 0.52 to 0.67 s against 0.50 to 0.57. It is two lines, `sched_setattr` in each daemon and its reset in the ranks' parent, and is worth a fair trial.
 
+## The daemons' share of the cores
+
+Each rank leads a session. Where Linux groups processes by session (`sched_autogroup_enabled`), the proxy's threads together weigh as much as one rank, so they get a quarter of three cores. That is why more encoders gained nothing.
+These are single runs of four cuts on the idle machine, of two commits whose cuts are alike. The figures are each run's median.
+
+| | Until safe, s | The pause, s |
+|---|---|---|
+| As it is | 3.35, 2.53, 3.55 | 0.12 to 0.15 |
+| The daemons ask for time slices of 0.3 ms | 2.81 | 0.12 |
+| The ranks' sessions are given a niceness of 10 | 1.88 | 0.14 |
+| Both | 1.59 | 0.12 |
+| The ranks stay parked | 1.19 to 1.37 | |
+
+So the time until safe is a matter of who gets the cores. **None of these was built.** With a niceness of 10 the ranks all but stand still, though no single gap shows it, and they lose as much run time as before.
+They would also yield to other users' processes. Linux allows an account ten such changes a second, and ignores them inside a batch queue's control group. Short slices alone are within the noise.
+
 ## What stands in the way
 
 - **The read-back.** This disk takes as long to write and read the bytes at once as one after the other: 1.4 s with the ranks parked, which is twice a plain write. DMTCP reads nothing back.
@@ -45,5 +61,6 @@ The review of `deaa6be6` recorded 1.2 s for DMTCP until safe, and 0.65 for its r
 - **A small cut** had its root after 0.2 s, and the client returned 0.2 to 0.4 s later. We took that for daemons that wait for a core. But a job takes a cut for its user at most every 2.5 s,
   and the benchmark rested for only 2. It now rests for 3, as in the first table's rows of 16 and 512 MB. An earlier run with 16 MB gave 0.52 s against DMTCP's 0.22.
   The limit is there for cuts that fail, and could be lifted once one has counted. That was not done.
-- **A restore** takes 1.5 times a plain read. Each byte is hashed, decoded with its fingerprint, and copied twice, where DMTCP copies it once. That costs most where cores are short.
+- **A restore** took 1.5 times a plain read. With [windows of huge pages](a-nodes-reading.md) it took 0.74, 0.81 and 1.26 s against 0.91, 0.80 and 0.91, or 1.1, 1.2 and 1.5 times a plain read in the same run. The host held the third run back.
+  Each byte is hashed, decoded with its fingerprint, and copied twice, where DMTCP copies it once. That costs most where cores are short.
   Pages that are stored raw could go from the chunk straight into the rank, which would save one copy. It was not built.

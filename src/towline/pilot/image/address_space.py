@@ -130,7 +130,7 @@ class AddressSpace:
         self.outside_files: dict[bytes, os.stat_result] = {}
         self._remote, self._files, self._cell = remote, files, cell
         regions, left_out = memory.regions, _indices_to_leave_out(memory.regions, excluded, files)
-        own, guards = memory.own, memory.guards
+        own, guards = memory.own_and_guard_pages()
         is_filled = np.zeros(len(regions.kinds), np.bool_)
         is_filled[own[:, 2]] = True
         by_index = self._plain_mappings(regions, is_filled.tolist(), left_out)

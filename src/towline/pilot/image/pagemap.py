@@ -21,7 +21,7 @@ Run = tuple[int, int]  # address and length
 Stretch = tuple[int, int]  # start and end
 
 _STEP_BYTES = 256 << 20
-_LARGE_BYTES = 16 << 20
+_LARGE_BYTES, _MANY_REGIONS = 16 << 20, 1000
 _LEAST_SPARSE_BYTES = 1 << 20
 _NEGLIGIBLE_PART = 100
 _IS_RESIDENT = bytes(answer & 1 for answer in range(256))
@@ -35,14 +35,16 @@ _NEGLIGIBLE_GAP_BYTES = 4 << 20  # reading its entries takes no longer than one 
 
 
 class MemoryMap:
-    """A parked process's regions, and their pages, which take 8 ms a GB to list.
-
-    `own` and `guards` have a row for each run of pages, in no order: its address, its length and its region's index.
-    """
+    """A parked process's regions. Where they are many or large, it also lists their pages at once, at 8 ms a GB."""
 
     def __init__(self, remote: RemoteProcess) -> None:
         self._remote, self.regions = remote, Regions(remote.pid)
-        self.own, self.guards = self._list_pages()
+        is_slow = len(self.regions.kinds) > _MANY_REGIONS or sum(self.regions.rows["own_bytes"].tolist()) > _LARGE_BYTES
+        self._pages = self._list_pages() if is_slow else None
+
+    def own_and_guard_pages(self) -> tuple[Rows, Rows]:
+        """Each has a row for each run of pages, in no order: its address, its length and its region's index."""
+        return self._pages or self._list_pages()
 
     def _list_pages(self) -> tuple[Rows, Rows]:
         remote = self._remote
