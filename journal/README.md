@@ -19,6 +19,9 @@ Each file records one decision: the problem, the options that were tried with th
 - [Dealing a copy out to a site's hosts](dealing-copies.md)
 - [One line of transfers for each site](one-line-of-transfers.md)
 - [A server reads bodies in the order of the line](intake.md)
+- [A storm's last rounds are served alike](last-rounds.md)
+- [One more cut before a known end](safety-cuts.md)
+- [Where members restart after a storm](restarting-at-the-target.md)
 - [The planner orders, and no longer rations](ordering-planner.md)
 - [A move as one stream](early-launches.md)
 - [Deleting needs proof](deleting-needs-proof.md)

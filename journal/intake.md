@@ -83,7 +83,7 @@ where earlier ones gave 1.8 to 1.9, so this may be a loss. The two builds were n
 | `move`, with one slow host a site | 1.45, 2.27, 1.48 | **1.83, 1.91, 2.07** |
 | Hosts' core-s/GB in the move with equal hosts | 33, 51, 30 | 29, 37, 29 |
 
-Serving writes in the line's order was kept, since it saves three cuts of a short notice where the build before often saved none, and a lost cut costs far more than these seconds.
+Serving writes in the line's order was kept, since it saves three cuts of a short notice where the build before often saved none, and a lost cut costs far more than these seconds. [The storm has since been traced and mended](last-rounds.md).
 Which change slowed the move with a slow host is not known. The guesses are that a node now opens two requests at each server from the start, and that fetches are longer. [A timeline later showed the causes](asking-for-turns.md).
 
 ## Links that were taken for slow
@@ -121,7 +121,7 @@ Member-seconds, with real processes at a load of 60 to 110. The scenes and their
 | A site goes for good | 617 | 560 | 269 | **2.1** |
 
 - **Eight notices cost more than before.** The members restart at their own site, so its one server sends each image twice, as a copy and as a restore. Reads have no order: 22 streams shared the card equally, the copies got under half of their links,
-  and seven members ran again in the same second. Restarting where the copy goes would halve that load. An order for reads, like the intake's, would let the first run early.
+  and seven members ran again in the same second. Restarting where the copy goes would halve that load. An order for reads, like the intake's, would let the first run early. [The first has since been built](restarting-at-the-target.md).
 - **The lost site's least leaves out `patience_s`,** which is 90 s for each of five members. The restores now take about 2 s.
 
 All nine cases of that review passed on the last build, once each. A job with 1 MB of output completes 0.9 to 1.2 s after its exit, and 2.4 to 3.6 s beside an image's copy. The target of twice is **missed.**

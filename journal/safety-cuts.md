@@ -1,0 +1,33 @@
+# One more cut before a known end
+
+**Problem.** In a run of 38 members on separate machines, one was killed with 250 s unsaved, and the run took 876 s. Its pilot's end was known. Its first cut ever was ordered 7 s before that end.
+One of its computers had half of its time stolen, and cuts there took 13 s. Of that run's 137 cuts, half took 2.7 s, 90% 7.9, and the slowest 16.7.
+A margin of two or three usual cuts does not cover that, and at full size there are 400 such departures.
+
+## Options
+
+Simulated with `benchmarks.timetable`, as the mean makespan of 12 seeds. Each row is for jobs with over a minute of unsaved work.
+
+| | 38 members | 65 members | |
+|---|---|---|---|
+| As before | 552 | 550 | |
+| Leave ten cuts' time before the end, and run on if there are no slots | 567 | 561 | The rest of each pilot is wasted. With a tenth to spare, the mean wait for slots doubled. |
+| A cut while the ranks run, for wall limits only | 555 | 552 | |
+| And leave early under a notice | 557 | 555 | |
+| **A cut while the ranks run, also under a notice** | 559 | 552 | Chosen (`scheduler/transfers/safety.py`). With 300 members, 558 became 562 in three seeds. |
+
+The last cut then gets at least twice the time that this one took. That figure stays with the gang: shared with its siblings, one slow machine would make all of them leave early.
+
+The simulator's cuts vary little, so it shows only the cost. For the gain, the spread of a cut's pause was raised to a sigma of 1.2, in a build whose last cut did not yet get that longer time:
+
+| Mean; worst; jobs on a pilot when it ended | 38 members | 65 members |
+|---|---|---|
+| Before | 569; 740; 1 | 642; 883; 5 |
+| With the cut | 565; 582; 3 | 561; 589; 2 |
+
+So **it bounds the loss, and does not rule out the kill.** A last cut that is slow by chance still misses, and costs about 40 s of work. A gang that is always slow is found out in time.
+
+These figures had a least lead of 20 s. It is now 30, since a cut beside running ranks is slower than the 16.7 s above. In the lab, with real processes, a job was cut 30 s before its last cut,
+once ahead of a wall limit and once under a notice of 40 s, and redid nothing.
+
+**The price** is one more cut for each such move, or about 2 s of a member's time. A cut that takes over a twentieth of the unsaved work gets none, so heavy members are mostly as before.
