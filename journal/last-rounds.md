@@ -69,7 +69,9 @@ Side by side with `704ebcbe`. The new build also has the turns.
 
 ## What stands in the way of 1.5
 
+Three runs of the final build took **1.51, 1.55 and 1.61** times the limit at a load of 50 to 60, and none was killed. So the regression is gone, and the target is just missed.
 The write now ends after 16 to 17 s. The copy runs at 68 to 75 of 80 MB/s and ends 3 s later, and the last member runs 1 s after that.
 The bytes are 1.06 to 1.11 times the state, since members that end together each write the 18 MB of libraries that none has stored yet.
 
-The same libraries decide the fourth cut of [a short notice](intake.md). In one run with three servers, the four cuts named 81 to 88 MB each, and the fourth was stored after 17.9 of the 18 s.
+**The fourth cut of [a short notice](intake.md) is still not sure.** With three servers, one run saved four, and three runs saved three. In the first, the fourth was stored after 17.9 of the 18 s.
+Its cuts named 81 to 88 MB each, so libraries that are written twice are the likely cause. That was not traced.

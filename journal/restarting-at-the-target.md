@@ -30,3 +30,5 @@ Too little gets through between two outages. Each one ends the fetches under way
 
 It costs 586, or 2.2 times the least, which leaves out `patience_s`. Each of five members redoes 20 s from before the fault, waits out 90 s, and starts again in 3 to 7.
 With the default wait nothing can cost less than 550, or 2.04 times. **The target of 2 is missed,** and only a shorter wait would meet it. That wait is promised to users, so it was left.
+
+All nine cases of the review of failures passed at `9cb9740b`, once each.

@@ -30,4 +30,5 @@ So **it bounds the loss, and does not rule out the kill.** A last cut that is sl
 These figures had a least lead of 20 s. It is now 30, since a cut beside running ranks is slower than the 16.7 s above. In the lab, with real processes, a job was cut 30 s before its last cut,
 once ahead of a wall limit and once under a notice of 40 s, and redid nothing.
 
-**The price** is one more cut for each such move, or about 2 s of a member's time. A cut that takes over a twentieth of the unsaved work gets none, so heavy members are mostly as before.
+**The price** is one more cut for each such move, or about 2 s of a member's time. A job gets none if its cut takes over a twentieth of the unsaved work, or if its last cut has 90 s anyway.
+Without that second limit, one seed of `heavy` went from 156.5 to 170.8 h, and one of `heavy_sparse` from 134.4 to 133.3. With it both are as before. `ensemble` took 31.93 h against 31.95, without it.

@@ -12,13 +12,13 @@ SIZE_BYTES, USUAL_S = 700 * 10**6, 3
 class Member(Bench):
     """Its first cut takes the usual time. No site grants another pilot."""
 
-    def __init__(self, ends_in_s, **job):
+    def __init__(self, ends_in_s, usual_s=USUAL_S):
         super().__init__(**{name: site(node_limit=4, notice_s=40, wall_limit_s=450) for name in "ab"})
         self.tell(self.running("a", "p", ends_in_s=ends_in_s))
         self.end_s = self.now_s + (ends_in_s or 0)
-        self.submit("1", 1, state_bytes=SIZE_BYTES, **job)
+        self.submit("1", 1, state_bytes=SIZE_BYTES)
         self.tell(events.JobStarted(job="1"))
-        self.store(self.next_cut(), USUAL_S)
+        self.store(self.next_cut(), usual_s)
 
     def refuse(self, order):
         return ended(order.site, order.pilot, "refused") if isinstance(order, RequestPilot) else None
@@ -71,3 +71,7 @@ def test_a_job_under_notice_that_has_slots_is_cut_only_once():
 
 def test_so_is_one_with_little_unsaved_work():
     assert Member(150).next_cut().stay_parked
+
+
+def test_and_one_whose_cuts_are_so_long_that_its_last_has_minutes():
+    assert Member(1100, usual_s=45).next_cut().stay_parked

@@ -11,6 +11,7 @@ from towline.scheduler.jobs import Job
 from towline.scheduler.state import State
 
 SLOWEST_STORES, LEAST_LEAD_S = 10, 30.0  # it is allowed so many times a usual cut's length, and at least so long
+AMPLE_S = 90.0  # a last cut with so much time needs none. Long cuts vary less, and one more would load the storage
 LAST_CUTS = 2  # the last cut is then given at least so many times what this one took
 LEAST_STORES = 2  # with less time the last cut would only replace it
 
@@ -25,6 +26,6 @@ def due_s(state: State, job: Job) -> float:
         return math.inf
     store_s = costs.store_s(job, gang.sites)
     lead_s = max(SLOWEST_STORES * store_s, LEAST_LEAD_S)
-    is_worth_it = gang.deadline_s - must_s < lead_s < unsaved_s / 2
+    is_worth_it = gang.deadline_s - must_s < min(lead_s, AMPLE_S) and 2 * lead_s < unsaved_s
     is_possible = LEAST_STORES * store_s < must_s - state.now_s < job.most_left_s(state.now_s)
     return must_s - lead_s if is_worth_it and is_possible else math.inf
