@@ -80,6 +80,7 @@ Each file records one decision: the problem, the options that were tried with th
 - [Which pilots to ask for](scheduler-pilots.md)
 - [Planning for an ensemble's last member](planning-for-the-last-member.md)
 - [What grows between 65 members and 300](the-main-job-at-full-width.md)
+- [Members take turns on slow nodes](turns-on-slow-nodes.md)
 - [Reservations, shares and turns](scheduler-placement.md)
 - [Tails, and an honest yardstick](scheduler-tails.md)
 - [A site that grants less than its limit](short-grants.md)
