@@ -28,12 +28,16 @@ The scheduler was an eighth of the leader's samples. Placing 300 members took 2.
 | Of pilots with no known end, take the youngest | Simulated: 575.9 and 575.8 s against 575.9 and 575.2. There is seldom a choice. |
 | A server remembers for a second where a chunk is | Not built. It would leave the dials, and an old "absent" could send a restore to the slow search. |
 | The margin follows the slowest recent write | Not built. Writes that queue by plan would then lengthen the margin, and so the queue. |
-| The margin's factor is `exp(sigma * sqrt(2 ln n))` | That overstates the slowest of a few. It changed the plans of eight members, and `towline sites` then once said 8 MB/s of a link of 6. |
+| The margin's factor is `exp(sigma * sqrt(2 ln n))` | That overstates the slowest of a few. It changed the plans of eight members, and a test then saw `towline sites` say 8 MB/s of a link of 6. That test passes with the formula that was kept, but why the estimate overshot was not found. |
 
 **The simulator was wrong about restores.** It put a restore behind every copy, as a shared file system's turns do. Members with slots then waited 42 s in the storm. A server has a window for each site that reads, so the model now takes them in order of age.
+
+**Five small members** lost 22.5 to 23.4 s outside their steps, apart from one that moved only twice (real processes, `--sleep`, one run at a load of 30 to 60): 6 s to the start and 16 to three moves. Nothing was changed for them.
 
 ## `heavy`
 
 Nothing was changed for it. On seeds 1 and 5, between hours 15 and 125, 41 and 44 of the 50 members run. Marlin runs 7.8 on its 13 places, since each stay there lasts about 3.3 h and each copy takes its uplink for 0.35.
 That uplink is 82 to 84% busy, Kestrel's 63 to 65% and Petrel's 72 to 74%, while 2 to 3.6 of Marlin's copies wait. Filling Marlin's would run about one more member, which is worth about 4 h of the 13 that are missing.
 The mean member takes 152.9 h on seeds 1 to 6, and 133.6 h with 0.35 of the state, so both are above their targets before any tail. With 0.35, the first wait for pilots is 3.5 h of that, and slower steps are 2.2.
+
+On seeds 11 to 14 `heavy` takes 165.1 h at `fbe435aa`, against 160.5 before these changes and others, at the same goodput. Single seeds moved by up to 14 h between two nearby commits, so that may be noise.

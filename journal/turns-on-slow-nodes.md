@@ -25,7 +25,8 @@ The mean member of the first column ends after 651 s, where it ended after 628, 
 A new leader is also told what each member's pace has cost it, which was not measured apart.
 
 - **Replayed** with the real step times, the eight slow members are offered a leader's place 85 to 107 s after the submission. In the first 300 s of another real run, with no such computer, nobody is.
-- **Real daemons with stand-in nodes** (`benchmarks.wide_control --members 38 --pilots 14 --hosts 2 --seed 2 --marlins-speed 0.55`, one run each, side by side): STANDINS
+- **Real daemons with stand-in nodes** (`benchmarks.wide_control --members 38 --pilots 14 --hosts 2 --seed 2 --marlins-speed 0.55`, one run each, side by side): the makespan fell from 732 to 610 s, and the median member's time rose from 509 to 582 s.
+  There were 128 moves in place of 53. Stand-ins' cuts take 3 s on slow nodes too, where real ones took 13.
 
 ## What was wrong on the way
 
@@ -36,4 +37,4 @@ A new leader is also told what each member's pace has cost it, which was not mea
 ## What is left
 
 Turns cannot make up for the capacity that is lost, so the mean member's time is the floor. The last is still 50 s above it, which is about one turn's lead. At full size a slow computer holds a seventh of a site's pilots, and the gain is small:
-601 to 597 s on six seeds with free slots alone. Placement still takes nodes by the pilot, though a gang of the fast nodes of two pilots would avoid the slow computer if any were spare.
+601 to 597 s on six seeds with free slots alone, which is all that was tried there. Placement still takes nodes by the pilot, though a gang of the fast nodes of two pilots would avoid the slow computer if any were spare.
