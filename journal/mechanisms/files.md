@@ -60,8 +60,8 @@ Each of these fails the job, with a reason that names the file.
 | The program | Instead |
 |---|---|
 | Changes a file outside the two directories | Name its directory with [`--writes`](paths.md#directories-that-the-job-writes), use `$TMPDIR`, or see below. |
-| Maps a file with `MAP_SHARED` for writing (`numpy.memmap` in `w+` mode), or makes such a mapping writable | Use `read` and `write`. |
-| Makes a named pipe or a device there | Use an ordinary pipe. `make -j` does so by itself, with a warning, and the job goes on. |
+| Uses a named pipe in two cells, or writes or maps a file that another node has mapped for writing | See [pipes, mappings and TCP](../pipes-mappings-and-tcp.md). |
+| Makes a device there | Use those in `/dev`. |
 | Gives an `O_TMPFILE` file a name | Use a temporary name, and rename it. |
 | Changes a file without the C library: a static or Go program, or raw system calls | Link it dynamically. |
 | Makes more than 2.2 million files and directories, or 750,000 if an earlier release started it | Remove or pack some. |

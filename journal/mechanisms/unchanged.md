@@ -10,7 +10,7 @@ temporary, so the program runs on, and the trial fails the job once the obstacle
 | A process of the job | Remedy |
 |---|---|
 | has a System V message queue, semaphore set or shared memory segment, or a POSIX message queue | Use pipes, files or MPI. |
-| holds a network socket, one to a process outside its rank, or a datagram socket that is not half of a pair. Connections to SSSD, nscd and syslog are fine. | Communicate through MPI or files. |
+| holds a network socket other than for [TCP within the job](../pipes-mappings-and-tcp.md), one to a process outside its rank, or a datagram socket that is not half of a pair. Connections to SSSD, nscd and syslog are fine. | Communicate through MPI or files. |
 | holds a device, such as a GPU or an InfiniBand adapter, a terminal, an inotify watch on anything but a job's file that it has open or that file's folder, a pipe in packet mode, a descriptor with `O_ASYNC`, or a pidfd of a process outside its rank | Run without it. |
 | listens on a Unix socket outside the working directory and `$TMPDIR` | Use a short path below `$TMPDIR`. |
 | has a namespace, a root directory or a seccomp filter of its own, or is traced by another | Run without the container, sandbox or debugger. |

@@ -212,7 +212,7 @@ static long try_to_open(struct call *attempt, int starts_in_mount, long (*make)(
         return error || !is_job_file(&status) ? NEEDS_MAPPING : make(attempt);
     }
     long fd = make(attempt);
-    if (fd < 0) return NEEDS_MAPPING;
+    if (fd < 0) return fd == -EINTR ? fd : NEEDS_MAPPING; /* a signal has ended the wait for a pipe's writer */
     if (!SYS(fstat, fd, &status) && is_job_file(&status)) return fd;
     SYS(close, fd);
     return NEEDS_MAPPING;

@@ -1,9 +1,13 @@
 """A named pipe is a name on every node, and its users are kept on one."""
 
+import asyncio
 import os
+import signal
 
 import pytest
 
+from tests.support.patience import Patience
+from towline.pilot.process import procfs
 from towline.protocol.jobs import Cells
 
 OPEN = "os.open(path, flags | os.O_NONBLOCK)"
@@ -50,3 +54,18 @@ async def test_one_that_is_removed_is_kept_only_while_it_is_open(job):
     await a("os.mkfifo('p'); os.mkfifo('q'); fd = os.open('p', os.O_RDWR); os.unlink('p'); os.unlink('q')")
     await job.start(1, await job.cut())
     assert len(os.listdir(job.spaces[0].roots["job"] / "unlinked")) == 1
+
+
+async def test_one_signal_ends_the_wait_in_open(job):
+    (a,) = await job.start(1)
+    await a("import signal; signal.signal(signal.SIGALRM, lambda *_: 1 / 0); os.mkfifo('p')")
+    opening, pid, patience = asyncio.create_task(a.attempt("open(os.path.abspath('p'))")), a.process.pid, Patience(60)
+
+    def is_in_open():
+        return procfs.read(pid, "syscall").startswith(b"257 ")
+
+    while not (is_in_open() and b"S" in procfs.table(pid, "status")[b"State"] and is_in_open()):
+        assert not patience.is_over
+        await asyncio.sleep(0.01)
+    os.kill(pid, signal.SIGALRM)
+    assert isinstance(await asyncio.wait_for(opening, 60), ZeroDivisionError)
