@@ -32,3 +32,10 @@ once ahead of a wall limit and once under a notice of 40 s, and redid nothing.
 
 **The price** is one more cut for each such move, or about 2 s of a member's time. A job gets none if its cut takes over a twentieth of the unsaved work, or if its last cut has 90 s anyway.
 Without that second limit, one seed of `heavy` went from 156.5 to 170.8 h, and one of `heavy_sparse` from 134.4 to 133.3. With it both are as before. `ensemble` took 31.93 h against 31.95, without it.
+
+## What it added to a storm
+
+The next run of 38 members on separate machines took 553 s, and none was killed. But in the storm a cut took up to 28 s to count, where an earlier run's took 12.
+This cut wrote 726 MB and the last still 584, and both were copied. So it is now copied only if the last is lost, and it waits while cuts queue at the storage.
+Simulated with `--hosts-speed 0.7` and eight seeds, 38 members took 582 s before, 581 with the first change, and 573 with both. 65 members took 549, 548 and 548.
+The price is that a job may get no such cut where the storage is busy throughout.

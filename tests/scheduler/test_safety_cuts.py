@@ -12,11 +12,11 @@ SIZE_BYTES, USUAL_S = 700 * 10**6, 3
 class Member(Bench):
     """Its first cut takes the usual time. No site grants another pilot."""
 
-    def __init__(self, ends_in_s, usual_s=USUAL_S):
+    def __init__(self, ends_in_s, usual_s=USUAL_S, time_s=None):
         super().__init__(**{name: site(node_limit=4, notice_s=40, wall_limit_s=450) for name in "ab"})
         self.tell(self.running("a", "p", ends_in_s=ends_in_s))
         self.end_s = self.now_s + (ends_in_s or 0)
-        self.submit("1", 1, state_bytes=SIZE_BYTES)
+        self.submit("1", 1, state_bytes=SIZE_BYTES, time_s=time_s)
         self.tell(events.JobStarted(job="1"))
         self.store(self.next_cut(), usual_s)
 
@@ -55,9 +55,11 @@ def test_its_work_is_stored_in_time_though_its_cuts_have_become_slow(has_notice,
 
 
 def test_a_job_that_is_killed_during_its_last_cut_goes_on_from_the_one_before():
-    member = Member(280)
+    member = Member(280, time_s=432)
+    member.tell(events.CutCommitted(job="1", cut=1, sites=["a", "b"]))
     member.store(safety := member.next_cut(), USUAL_S)
     assert member.next_cut().stay_parked
+    assert safety.request not in [copy.cut for copy in only(CopyCut, member.orders)], "it is copied only if needed"
     member.wait(member.end_s - member.now_s, member.refuse)
     member.tell(ended("a", "p", "expired"), events.JobVacated(job="1"))
     assert only(CopyCut, member.orders)[-1].cut == safety.request

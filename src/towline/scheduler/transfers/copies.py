@@ -169,6 +169,8 @@ class Copies:
             return False
         if job.spec.checkpoint_every_s is not None:
             return True
+        if cut.is_for_safety and job.spec.max_uncopied_s is None:  # the last cut is about to be copied in its place
+            return False
         most_s = self._most_uncopied_s(job, job.gang.main_site)
         if cut.at_boundary:  # it is mostly output, which has to cross in any case, and would hold up the next move
             most_s = min(most_s, COPY_TIMES_PER_INTERVAL * cut.new_bytes / costs.outflow_bytes_s(job.gang.main_site))
