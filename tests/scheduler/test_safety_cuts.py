@@ -77,3 +77,15 @@ def test_so_is_one_with_little_unsaved_work():
 
 def test_and_one_whose_cuts_are_so_long_that_its_last_has_minutes():
     assert Member(1100, usual_s=45).next_cut().stay_parked
+
+
+def test_it_waits_while_other_cuts_queue_at_the_storage():
+    member = Member(280)
+    member.wait(member.end_s - member.now_s - 60, member.refuse)
+    for job in "23":
+        member.tell(member.running("a", job))
+        member.submit(job, 1, state_bytes=10 * SIZE_BYTES)
+        member.tell(events.JobStarted(job=job))
+    orders = member.tell(*(member.running("a", job, ends_in_s=5, warned=True) for job in "23"))
+    orders += member.wait(60, member.refuse)
+    assert [cut.stay_parked for cut in only(CutJob, orders) if cut.job == "1"] == [True]
