@@ -39,3 +39,4 @@ The changes in [tests of guesses that became rules](silent-results-since-deaa6be
 | [Access times and matching](access-times-and-matching.md) | The times are stricter again: the excuse above is gone. The broken build is as strict, and so are the tests of earlier levels. |
 | [Asking for turns](asking-for-turns.md) | As strict: the counts are still exact, and the slow server is left for one other. |
 | [Head starts](head-starts.md) | A little looser. The ranks' parent and the router can supply most of the awaited growth, so that test may no longer meet a full cache. Its result is compared as before. |
+| [Pipes, mappings and TCP](pipes-mappings-and-tcp.md) | As strict. What was refused now has tests that it works, and the old refusals are still required of an earlier release's job. |
