@@ -234,6 +234,7 @@ Each file records one decision: the problem, the options that were tried with th
 - [Checking the promises from outside](promise-check.md)
 - [Checking the promises on the rebuilt path of checkpoints](proof-of-the-new-paths.md)
 - [Checking the promises since `0368fccc`](proof-since-1f2d0dd5.md)
+- [Checking the promises since `18528a26`](proof-since-18528a26.md)
 - [Revoking one credential](revocation.md)
 - [Changing a deployment safely](safe-changes.md)
 - [A CI that is quick and does not fail by chance](steady-ci.md)
