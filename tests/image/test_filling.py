@@ -38,7 +38,7 @@ async def test_chunks_that_were_read_ahead_do_not_wait_behind_those_that_must_be
     early = process("early")
     pages = Pages({chunk: chunk.encode() for chunk in early.chunks})
     with ThreadPoolExecutor(2) as threads:
-        restoration = Restoration(SimpleNamespace(pages=pages), *[None] * 4, threads, *[None] * 5)
+        restoration = Restoration(SimpleNamespace(pages=pages), *[None] * 4, threads, *[None] * 6)
         late = [asyncio.create_task(restoration._fill(process(number))) for number in range(10)]
         await pages.is_asked.wait()
         async with asyncio.timeout(60):
