@@ -39,3 +39,15 @@ The next run of 38 members on separate machines took 553 s, and none was killed.
 This cut wrote 726 MB and the last still 584, and both were copied. So it is now copied only if the last is lost, and it waits while cuts queue at the storage.
 Simulated with `--hosts-speed 0.7` and eight seeds, 38 members took 582 s before, 581 with the first change, and 573 with both. 65 members took 549, 548 and 548.
 The price is that a job may get no such cut where the storage is busy throughout.
+
+## At full size
+
+In one run of 300 members at `1e9fd025`, a store host died in the storm. Seven jobs were still on a pilot when it ended. Two of them went on from this cut, and five lost their work.
+
+**Not copying this cut had a price there.** 24 jobs had their newest cut partly on the dead host, with no copy yet. Each waited 165 to 430 s, as long as its work had taken, and then redid that work.
+Eight of them had taken this cut 22 to 49 s before the host died, so a copy would probably have saved them. The other sixteen had taken none, and why was not traced.
+The simulator loses no store host, so it could not show this. The choice was left as it is, since no run remained to compare the two.
+
+**Why copies were late.** Each site's dealing server had its event loop at about 0.8 of a core in the storm, and its timers were 30 to 120 ms late. A fetch took 0.4 to 0.8 s and stayed at one chunk,
+since its size follows the rate that fetches reach. So a site took in 120 to 600 MB/s of copies, while its hosts had half of their cores free. All 27 restores of over 35 s were at the site with the slowest dealer,
+and 17 of those had to fetch their whole checkpoint through it. Sizing fetches by a site's whole backlog is the next thing to try.
