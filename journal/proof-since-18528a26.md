@@ -27,6 +27,22 @@ and equalled stock `mpiexec`. The other checked every byte of half-closed TCP co
 
 At `fbe435aa`, in a fresh clone, `scripts/demo` and `scripts/test tests/install` passed. A wheel and a git URL were installed outside the checkout, and a job under each equalled stock `mpiexec`.
 
+## The reviews' cases
+
+They are kept outside the repository. All ran at `18528a26`, where the last few on limits met a newer checkout. At `fbe435aa` all 226 of `1d6c495b`'s bugs and all 27 on limits ran again,
+and 198 of the 282 of `7f5d46f`'s. Those left out are on software, the client and fetching, with some on jobs' ends.
+
+| Case that did not pass at `fbe435aa` | Cause |
+|---|---|
+| `finished-output-is-made-again`, `two-sound-replicas-never-start` | Known issues |
+| `gpu-member-is-refused`, `device-pointer-crashes-mpi` | GPUs are not built. |
+| `backup-with-s3-holds-no-data` | It follows the old steps, and does not copy the bucket as the manual now says. |
+| `long-script-allows-few-calls` | Its `wait` now follows the members, which sleep. With `--no-chain` it passed at `18528a26`. |
+| `psm3-never-passes-its-check`, `slurm-user-limit-waits-for-ever`, `doctor-advises-no-notice-under-qos` | Not run: they need a library or a database that is not installed. |
+
+Three failed only in earlier runs. `ec2-error-page-kills-agent` met a port that was taken. `raw-system-v-queue-is-lost` was rightly refused, but later than it looks.
+`arrays-from-jobs-stall-all-jobs` waited 19 s for a status, once, at a load of about 70.
+
 ## Ways to break a promise that were looked for
 
 | Change | The way | Why it holds |
