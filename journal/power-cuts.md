@@ -17,3 +17,5 @@ Before three of the four total cuts, a checkpoint had counted within the last 1.
 
 **What it does not show.** It is one run. Large chunks are written directly, and such writes outlast these machines' power loss, so a missing `fsync` of a pack could pass; the simulation covers that.
 No broken build was run beside it this time. The checker first stopped on a shape that two users shared and that had two stock runs, so the record was judged again with only the first.
+
+**The question again,** since nodes now ask for turns, ranks are filled before their cut's root is written, and the coordinator's witnesses vote by majority: does the answer still hold?
