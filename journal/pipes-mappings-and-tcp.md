@@ -33,7 +33,7 @@ could let a writer's `open` return with no reader behind it, so it now looks for
 A digest alone is wrong once another node has had other bytes for a block that later returns to its old content. So a block that was written with a
 call, or was sent to another node, counts as changed. Packing old chunks again reads the disk after the ranks go on, so it now passes over such files.
 
-The search for mappings reads `/proc`. By reading, it would miss a process that hides its memory from its own account, or whose first thread has ended. That was not tried.
+The search for mappings reads `/proc`. By reading, it would miss a process that hides its memory from its own account, or whose first thread has ended. Each was tried once as root, with a cut and a reader on another node, and the file was right. An unprivileged account, and a restart from that cut, were not tried.
 
 We first meant any use on a second node to fail. But a rank that keeps its array mapped while others read the file is common, and asking the holder
 before each `read` took ten lines more. A mapping on a second node cannot ask, and so needs whole cells.

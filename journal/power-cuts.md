@@ -19,3 +19,6 @@ Before three of the four total cuts, a checkpoint had counted within the last 1.
 No broken build was run beside it this time. The checker first stopped on a shape that two users shared and that had two stock runs, so the record was judged again with only the first.
 
 **The question again,** since nodes now ask for turns, ranks are filled before their cut's root is written, and the coordinator's witnesses vote by majority: does the answer still hold?
+
+**It does.** The same machines and users at `09951910` (`--seconds 270 --seed 4`) had three power cuts of all hosts and one of a site, and the checker found no breach. It read 117 checkpoints, 115 inputs and 204 outputs from the disks, and 81 jobs completed.
+Two of the cuts came 0.02 and 0.48 s after a checkpoint had counted. This deployment has three coordinators, so it does not try a lone coordinator's voters, and its ranks may be too small to be filled early.

@@ -3,6 +3,8 @@
 All figures are from real processes on separate virtual machines, one run each, with default settings. The machines' traffic passes tunnels, their speeds
 differ by over two times, and up to a third of a machine's processor time can be stolen. `docs/performance/ensemble.md` describes the workload and the commands.
 
+[The last runs](#the-last-runs) have the newest figures.
+
 **How the limit is counted.** It is the member's work, 10 s to start 1,024 ranks on 8 cores, 3 s for each of two moves, and one wait of 15 s for a successor: about 1.07 times the work.
 The rig lists that successor another 15 s later, so with its default the limit is about 1.10.
 The copies that the moves need would keep the links busy for under a tenth of the time. For one heavy member it is the time of plain TCP on all three legs of the move at once.
@@ -155,3 +157,93 @@ The next things to try are more reading threads on a node, and leaving out a nod
 
 **The questions.** Does the ensemble hold at its full width, which no run since the redesign has had, with the leader and a store host lost? Do the slow nodes' remedy and the shorter turnaround
 bring the eighth to its target? And does a node that reads on more cores end the tail of the heavy member's move? Each needs more machines than one, and the eighth goes first.
+
+### Three runs at an eighth
+
+The work is the controls' steps, which leave out the start. The first run had one control, and the others one on each site's computers. Three figures in a cell are for half, 90% and the last.
+
+| | Timetable 1, at `18528a26` | Timetable 2, at `7cb83395` | Timetable 3, at `a9ab3654` |
+|---|---|---|---|
+| **Makespan** | 625 s | **876 s** | **553 s** |
+| The work; the makespan over it | 576 s; 1.09 | 569 s; 1.54 | 476 s; **1.16** |
+| The same by the median step | 518 s; 1.21 | 501 s; 1.75 | 463 s; 1.19 |
+| Jobs that were still on a pilot when it ended | 0 | **1** | 0 |
+| Started | 18, 22, 23 s | 16, 27, 33 s | 17, 20, 21 s |
+| Completed | 584, 611, 625 s | 563, 719, 876 s | 522, 543, 553 s |
+| From a cut until it counts | 3.6, 7.7, 11.7 s (of 54) | 4.7, 9.8, 18.1 s (of 80) | 8.4, 22.5, 27.9 s (of 77) |
+| From placed to running again | 3.9, 7.7, 18.2 s | 3.4, 7.6, 13.2 s | 3.6, 11.4, 19.1 s |
+| Mean seconds lost: start; stop; copy; slot; restore; pauses; slow | 20; 5; 1; 13; 4; 9; 8 | 27; 6; 2; 6; 4; 40; 14 | 19; 5; 4; 7; 4; 5; 10 |
+| Store hosts: busy; disk; idle; stolen | 10; 1; 84; 5% | 10; 1; 83; 6% | 14; 1; 83; 1% |
+| Computing machines: busy; idle; stolen | 18; 75; 8% | 16; 77; 7% | 17; 82; 2% |
+| Results that are right | 39 of 39 | 41 of 41 | 41 of 41 |
+
+- **The first run's 1.09 does not meet the target.** Its only control sat on the slowest computers, which is why there are now three. It was also submitted 8 s after the timetable's start in place of 30, and so waited 3 s for its pilots.
+- **In the second, one computer had over half of its processor time stolen,** and eight of Marlin's nine computers are in each pilot. Eight members ran at half speed for 300 s, and every spare pilot there was as slow.
+  One member's first cut began 7 s before its pilot's end, where cuts took 13 s, and it lost 250 s. That led to [a cut before the last](safety-cuts.md), and to members that take turns on slow nodes.
+- **The third had the quietest machines,** so it does not show what those two changes gain. Nobody had to take a turn. The extra cuts nearly doubled the storm's bytes, and the last three members waited 15 to 23 s for their copies.
+  After it, such a cut was no longer copied.
+- A rank's start was profiled, and takes about 40 ms of a core. A fifth is page faults, and no other part stands out, so nothing was changed. A first submission takes 5 to 8 s on these machines and a second 1.4, probably because their disks are cold.
+
+### Full size
+
+At `1e9fd025`: 300 members and nine controls on 214 machines. The leader was killed 321 s after the submission. One store host of Kestrel lost its power at 345 s, in the storm, **and stayed down.**
+
+| | At `deaa6be6`, from the first table | Now |
+|---|---|---|
+| **Makespan; the limit is about 511 s** | Stopped at 880 s, with 60 ended | **Stopped at 768 s, with 276 ended.** The rest would have needed until about 1,250 s. |
+| The work | 464 s | 480 s |
+| Ended: half, 90% of the 300 | Never half | 551 s and 593 s, or 1.15 and 1.24 times the work |
+| Results that are right | 60 of 60 | 285 of 285, with the controls' |
+| Started | 48, 67, 74 s | 19, 22, 27 s |
+| Jobs that were still on a pilot when it ended | 364 | **7,** all after the leader's death. Two went on from the cut before their last, and five lost work. |
+| From a cut until it counts | 63, 268, 440 s | 6.9, 20.2, 80.4 s (of 593) |
+| From placed to running again | 9, 61, 125 s | 1.8, 20.4, 77.2 s (of 406) |
+| A member's mean seconds: working; redoing; saving; starting; queued | 316; 280; 126; 77; 41 | 481; 15; 41; 20; 4 |
+| Mean seconds lost by those that ended: start; stop; copy; slot; restore; pauses; slow; end | | 20; 8; 6; 4; 7; 4; 16; 7 |
+| Computing machines: busy; idle; stolen | 21; 69% | 24; 71; 5% |
+| Store hosts: busy; disk; idle; stolen | 24; 1; 62% | 28; 1; 66; 5% |
+| Control machines: busy; idle | | 15; 83% |
+| Mean MB/s that a store host sent | 16 | 28, and about 100 at Kestrel in the storm |
+| A store server's core-s for each GB that it wrote | 35 | 14 |
+| One job's status: half, 99% | 14, 76 ms | 19, 50 ms |
+
+**The target of 1.15 is missed by far, and the dead host is why.** Nothing collapsed: 273 members had ended by 608 s. Of the other 27:
+
+- **24 had a cut that was written and not yet copied when the host died.** A cut is spread over all of its site's hosts, so one dead host of 15 holds a part of every such cut. Each member then waited 165 to 430 s for the host,
+  which is [the rule](../docs/promises.md) that saved work is not dropped because a server reboots. Then it redid that work. They were cancelled at 768 s, so no result of theirs was checked.
+- **Three were making their last cut at that moment.** It failed, and they redid 120 to 190 s.
+
+The run of 65 members had the same faults and lost nothing, because its copies took 3 s and so hardly any was under way. That run, and a simulator in which no store host dies, made us expect 1.12 to 1.20. That was the wrong guess.
+
+**What stands in the way,** in the order of its cost:
+
+1. **Copies queued in the storm, so 24 were exposed at once.** One server deals all of a site's incoming copies. Its event loop ran or waited for a core 0.8 of the time, a fetch took 0.4 to 0.8 s, and fetches stayed at one chunk,
+   since their size follows the rate that they reach. So a site took in 120 to 600 MB/s with its hosts half idle. Restores through that queue took up to 77 s. The stores answered 3.4 million small calls from each other.
+   Next: size the fetches from the whole backlog, or have several dealers.
+2. **The wait for a dead host doubles the loss.** With slots free, a member could redo its work from the older checkpoint while it waits, and take whichever comes first. That alone would have ended the run near 850 s.
+3. **One dead host takes every uncopied cut.** Parity across a site's hosts would cost a fifteenth more, and lose none. Writing each cut to only a few hosts would lose a few.
+4. **[The cut before the last](safety-cuts.md) is not copied.** Eight of the 24 had one from 22 to 49 s before the death. Not copying it was decided minutes before this run, from the third eighth, and it was the wrong choice here.
+   It stays, since copying it lengthens the queue of the first point, and there was no second run to weigh the two.
+
+Without the dead host the members that were spared suggest about 1.25, still over the target. Their losses are the start, slow computers and that queue.
+
+Two more things showed. Each site skipped two or three rounds of collection, on meeting a manifest that was only on the dead host, and eight hosts' disks of 32 GB were full for a while. By 768 s the garbage had gone, with the host still down.
+And reading all results took 93 s, against 5 to 10 s for an eighth of them with no host down.
+
+### The heavy member
+
+| | At `dd43c6b1`: nodes read on all cores | At `9cb9740b`: ranks are also filled before the root |
+|---|---|---|
+| From the drain until it runs again | 85.8 s | **64.4 s** |
+| Plain TCP on the three legs, GB/s | 3.6, 3.2, 3.2 | 4.0, 3.2, 3.0 |
+| Its time for 138 GB; the move over it | 43.3 s; **1.98** | 45.9 s; **1.40** |
+| Its time for the slowest old node's own share | 64.5 s | 53.7 s |
+| The write ends | Seven nodes by about 52 s, and one at 79 | 49 s |
+| It counts | 79 s | 62 s |
+| The new ranks run, after it counts | 7 s | 2.5 s |
+| Store hosts: busy; disk; idle; stolen, over the whole run | 20; 1; 72; 6% | 23; 3; 66; 8% |
+| Stores' and gateways' core-s/GB | 9.4 | 8.6 |
+| The result | Right | Right |
+
+The runs had different machines, and that is most of the difference. In the first, one old node had 3.2 of its 8 cores stolen, and sent 200 MB/s where its own plain TCP gave 268. No other node can send its memory for it.
+What the code gained is clear only after the count: 4.5 s. In the second, the copy ended 13 s after the write, and one target host had half of its time stolen. That was not traced, and is what stands in the way of 1.25.
