@@ -13,7 +13,7 @@ from tests.support.lab import site
 from tests.support.scenario import files_of
 
 RELEASES_WITH_MARKERS = ["e28670a", "7f5d46f", "eda2cb8"]
-RELEASES = [*RELEASES_WITH_MARKERS, "1d6c495b", "deaa6be6"]
+RELEASES = [*RELEASES_WITH_MARKERS, "1d6c495b", "deaa6be6", "27477069"]
 ROOT = Path(__file__).parents[2]
 
 

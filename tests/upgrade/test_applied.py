@@ -8,7 +8,7 @@ from towline.host import supervisor
 
 
 @pytest.mark.timeout(1200)
-@pytest.mark.parametrize("commit", ["1d6c495b", "deaa6be6"])
+@pytest.mark.parametrize("commit", ["1d6c495b", "deaa6be6", "27477069"])
 def test_a_result_and_a_running_jobs_work_outlast_the_upgrade_though_a_site_is_down(old, new):
     with LocalSites(old, "abc") as sites:
         for name in "abc":

@@ -35,7 +35,7 @@ def stored_bytes(home, site_name):
 
 
 @pytest.mark.timeout(900)
-@pytest.mark.parametrize("commit", ["deaa6be6"])
+@pytest.mark.parametrize("commit", ["deaa6be6", "27477069"])
 def test_the_job_ends_rightly_and_restores_from_a_checkpoint_after_the_upgrade(commit, old, new, hurry, tmp_path):
     with contextlib.ExitStack() as stack:
         stack.callback(labs.down, new.home)

@@ -17,7 +17,7 @@ echo more >> appended.nc; mv renamed.nc aside; echo anew > renamed.nc; echo last
 
 
 @pytest.mark.timeout(900)
-@pytest.mark.parametrize("commit", ["1d6c495b", "deaa6be6"])  # the releases that deliver
+@pytest.mark.parametrize("commit", ["1d6c495b", "deaa6be6", "27477069"])  # the releases that deliver
 def test_a_half_delivered_job_goes_on_to_the_right_end(commit, old, new, hurry, tmp_path):
     there, tape = tmp_path / "there", tmp_path / "tape"
 

@@ -19,7 +19,7 @@ rm -f cold restart.*; echo $1 >restart.$1
 LOOK = "echo col[d] restart.*; cut -d ' ' -f 1 table"
 
 
-@pytest.mark.parametrize("commit", ["1d6c495b", "deaa6be6"])
+@pytest.mark.parametrize("commit", ["1d6c495b", "deaa6be6", "27477069"])
 def test_the_rest_of_the_chain_and_its_followers_get_each_change_once(old, new, hurry, tmp_path):
     def sh(code):
         env = {**new.env, "PATH": f"{tmp_path}/stand-ins:/usr/bin:/bin", "TOWLINE_POLLS_ONLY": "1"}
@@ -73,7 +73,7 @@ sbatch -Q -J leg$(($1 + 1)) leg $(($1 + 1))
 
 
 @pytest.mark.parametrize("removed", ["side1", "leg1", "leg2"])
-@pytest.mark.parametrize("commit", ["1d6c495b", "deaa6be6"])
+@pytest.mark.parametrize("commit", ["1d6c495b", "deaa6be6", "27477069"])
 def test_later_jobs_get_the_side_jobs_and_lack_the_checkpoints_from_before_the_upgrade(
     old, new, hurry, commit, removed
 ):

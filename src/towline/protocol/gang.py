@@ -376,6 +376,7 @@ class NodeStored(Record):
     left_behind: list[str] = []  # as in `CutStored`
     in_use: list[bytes] = []  # as in `Snapshot`
     other_sites: list[str] = []  # as in `SiteWriter`
+    holders: list[tuple[str, int]] = []  # as in `CutStored`
     summaries: dict[str, bytes] = {}  # of those `parts` that have one: see pilot/node/snapshot_index.py
 
 

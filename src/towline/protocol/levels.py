@@ -9,7 +9,7 @@ A job's level is fixed at its first launch, and stored. The proxy's parts read i
 """
 
 FIRST_LEVEL = 0  # of `e28670a`, which stored none
-LEVEL = 7  # of this release
+LEVEL = 8  # of this release
 
 
 class Since:
@@ -85,7 +85,7 @@ class Since:
     ID_SHARES = 6  # a process takes its ids from its node's share, if the node has no generation of its own
     JUDGED_MODES_AND_NAMES = 6  # a mode, time or old name outside is judged, as is the name of an abstract socket
 
-    # Level 7 is this release's.
+    # Level 7 is that of `27477069`.
     NAMED_PIPES = 7  # a process may make a named pipe among the job's files, and says when it opens one
     GATHERED_WRITES = 7  # small one-sided writes share a frame, which an earlier rank could not read
     WRITABLE_MAPPINGS = 7  # a process may change one of the job's files through a shared mapping
@@ -94,3 +94,7 @@ class Since:
     TRACED_STAY_UNSAVED = 7  # no image holds a Go program, so it is given the submitter's paths
     JUDGED_FOLDER_TIMES = 7  # the times of a folder or a link outside are judged like a file's
     JUDGED_PORTS_AND_PROGRAMS = 7  # a port bound on two nodes, or a look at a replaced program, fails the job
+
+    # Level 8 is this release's.
+    LOCAL_IDS_BY_NODE = 8  # in a batch script, SLURM_LOCALID counts the tasks of the script's node, not of the cell
+    VERSIONED_LIBRARY_NAMES = 8  # a file passes for a library only if nothing but a version follows `.so` in its name

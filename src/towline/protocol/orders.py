@@ -275,6 +275,7 @@ class CutStored(Message):
     unasked: bool = False
     is_under_notice: bool = False  # one of its pilots. The agent's news of that may come later than this report
     ran_s: float | None = None  # of an unasked cut: how long the incarnation had lasted, without its stalls
+    holders: list[tuple[str, int]] = []  # the site and index of each store server that holds a part of the cut
 
 
 class CutFailed(Message):

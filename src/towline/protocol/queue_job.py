@@ -62,6 +62,14 @@ class ScriptCopy(Record):
         return f"scripts/{self.number}"
 
 
+class ChainPlace(Record):
+    """Where a job that a script has submitted stands in its chain. The coordinator settles it at the call."""
+
+    first: JobId  # the chain's first job
+    from_leg: int  # the number of the leg that it comes from, counted from 1
+    is_next_leg: bool  # or else it is a side job
+
+
 class QueueJob(Record, omit_defaults=True):
     queue: Queue
     command: str = ""  # the script's path, as `scontrol show job` gives it
@@ -88,6 +96,7 @@ class QueueJob(Record, omit_defaults=True):
     exported: list[str] = []  # those of `JobSpec.env` that the queue was asked to pass on
     signal: EarlySignal | None = None
     in_turn: bool = False  # its own array has %1, so the coordinator lets each member follow the one before
+    chain: ChainPlace | None = None  # if a script has submitted it. The coordinator sets it
     array_id: JobId = ""  # that of the array's first member. The coordinator sets it
     # Set if an array's scripts may compare SLURM_JOB_ID with SLURM_ARRAY_JOB_ID. These are then equal in the first
     # member, and this tells what that member means by a dependency on that id.

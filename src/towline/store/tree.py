@@ -92,6 +92,7 @@ class SubmitterPaths(msgspec.Struct):
     # The directories of `--writes`, of which none lies inside another. Each is within a target or the input directory,
     # and only such a target may hold the input directory.
     written: list[bytes] = []
+    written_files: list[bytes] | None = None  # the single files of `--writes`. None: an earlier release did not say
 
 
 class Nameless(msgspec.Struct, array_like=True):
