@@ -1,8 +1,10 @@
 """Times copies between two sites of many store hosts, with nothing else running. The cuts are written beforehand.
 
 scripts/with-namespaces python -m benchmarks.copies [--hosts 8] [--cuts 1] [--ranks 16] [--rank-mb 64] [--fault KIND]
+    [--fetch-delay-s 0]
 
 A fault strikes the first host of the target site, which also deals out the copies, a quarter of the way through.
+The delay stands for the calls around each fetch on busy hosts, which took 0.4 s at the main job's full size.
 The limit is the time that the cards, or the link, need for the bytes.
 """
 
@@ -118,6 +120,7 @@ def main():
     parser.add_argument("--card-mb-s", type=float, default=10)
     parser.add_argument("--link-mb-s", type=float, default=4000)
     parser.add_argument("--rtt-ms", type=float, default=20)
+    parser.add_argument("--fetch-delay-s", type=float, default=0)
     parser.add_argument("--fault", choices=FAULTS)
     parser.add_argument("--home", type=Path, help=argparse.SUPPRESS)
     args = parser.parse_args()
@@ -131,6 +134,9 @@ def main():
     hosts = {"stores": args.hosts, "gateways": args.hosts, "stores_beside_gateways": True, "shared_storage": []}
     size_bytes = args.cuts * args.ranks * args.rank_mb * (1 << 20)
     limit_s = size_bytes / min(args.hosts * card_bytes_s, link_bytes_s)
+    if args.fetch_delay_s:  # the lab's daemons inherit these
+        os.environ["FETCH_DELAY_S"] = str(args.fetch_delay_s)
+        os.environ["PYTHONPATH"] = os.pathsep.join([str(Path(__file__).with_name("slow_fetches")), *sys.path[1:]])
     with (
         tempfile.TemporaryDirectory() as name,
         running_lab(Path(name, "lab"), sites, start=["gateway", "store"], **hosts) as lab,

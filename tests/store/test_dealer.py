@@ -123,6 +123,17 @@ def test_fast_cards_are_filled_though_the_calls_around_each_fetch_are_slow(monke
     assert sites.run() < 1.25 * chunks * MAX_CHUNK_BYTES / (2 * 300e6)
 
 
+@pytest.mark.parametrize(("cuts", "chunks"), [(80, 24), (30, 40)])
+def test_a_storm_of_small_cuts_fills_the_cards_though_the_calls_around_each_fetch_are_slow(monkeypatch, cuts, chunks):
+    sites = Sites(monkeypatch, 2, 2)
+    sites.calls_s = 0.4
+    for host in itertools.chain(*sites.hosts.values()):
+        host.bytes_s = 110e6
+    for _ in range(cuts):
+        sites.want(chunks)
+    assert sites.run() < 1.3 * cuts * chunks * MAX_CHUNK_BYTES / (2 * 110e6)
+
+
 def test_a_source_keeps_to_few_targets(sites):
     sites.want(400)
     sites.run()
