@@ -275,7 +275,9 @@ class CutStored(Message):
     unasked: bool = False
     is_under_notice: bool = False  # one of its pilots. The agent's news of that may come later than this report
     ran_s: float | None = None  # of an unasked cut: how long the incarnation had lasted, without its stalls
-    holders: list[tuple[str, int]] = []  # the site and index of each store server that holds a part of the cut
+    # The site and index of each store server that holds a part of the cut, also one that an earlier cut of this
+    # incarnation wrote. What it names of the job's inputs or of the restored checkpoint has counted, and is left out.
+    holders: list[tuple[str, int]] = []
 
 
 class CutFailed(Message):

@@ -20,6 +20,7 @@ MAX_CHUNK_BYTES = 4 << 20
 DATASET_MARK = "@"
 
 Data = bytes | bytearray | memoryview
+ServerId = tuple[str, int]  # a store server's site and index
 # Gets a chunk from another node, or else by the call that it is given.
 Share = Callable[[Digest, Callable[[], Awaitable[Data]]], Awaitable[Data]]
 ErrorCode = Literal[

@@ -14,7 +14,7 @@ from towline.protocol.jobs import Stored
 from towline.protocol.orders import CutStored, Exited
 from towline.protocol.store import MAX_DIGESTS, Addresses, Hold, JoinChains, LeaveReport, WarmUp
 from towline.protocol.transfers import Priority, Urgency
-from towline.store.api import Reader, Share, StoreError
+from towline.store.api import Reader, ServerId, Share, StoreError
 from towline.store.carrying import Cargo
 from towline.store.datasets.surveys import SiteSurvey, survey_at
 from towline.store.deliveries import list_delivered
@@ -121,9 +121,9 @@ class StoreClient:
     def cargo(self, most_bytes: int) -> Cargo:
         return Cargo(self._fleet, most_bytes)
 
-    async def why_not_held(self, chunks: Iterable[Digest], sites: Iterable[str], *, hashes: bool) -> StoreError | None:
-        """None if each chunk is on a server of these sites that is within reach. They are asked in turn."""
-        missing, within_s = set(chunks), 0.0 if hashes else math.inf
+    async def confirm(self, chunks: Iterable[Digest], sites: Iterable[str], *, hashes: bool) -> dict[Digest, ServerId]:
+        """A server within reach that holds each chunk, or else StoreError. The sites are asked in turn."""
+        missing, within_s, holders = set(chunks), 0.0 if hashes else math.inf, dict[Digest, ServerId]()
         searched, errors, sites = self._fleet.server_list.addresses, list[StoreError](), list(sites)
         for site in sites:
             for batch in batches(sorted(missing), MAX_DIGESTS):
@@ -132,7 +132,10 @@ class StoreClient:
                 found, failures = await self._fleet.locate(batch, servers, patient=True, hashed_within_s=within_s)
                 errors += [*failures, *(StoreError(f"{each} is out of reach") for each in silent)]
                 missing -= found.keys()
-        return self._fleet.not_found(min(missing), errors, searched, sites) if missing else None
+                holders.update((digest, server.id) for digest, (server, _) in found.items())
+        if missing:
+            raise self._fleet.not_found(min(missing), errors, searched, sites)
+        return holders
 
     async def answering_first(self, sites: Sequence[str]) -> list[str]:
         """The same sites, beginning with the first at which a server answers promptly and is not hung."""

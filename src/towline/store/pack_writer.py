@@ -5,7 +5,7 @@ import contextlib
 import itertools
 import logging
 import threading
-from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator, Sequence
 from concurrent.futures import Executor
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -73,6 +73,7 @@ class PackWriter:
         urgency: Urgency,
         priority: Priority,
         through_servers: Callable[[Chunks], Awaitable[None]],
+        note_held: Callable[[Server, Iterable[Digest]], None],
         *,
         is_read_back_early: bool,
     ) -> None:
@@ -80,7 +81,7 @@ class PackWriter:
         self._is_read_back_early, self._sealed_bytes = is_read_back_early, 0
         self._fleet, self._hold, self._copy_to, self._urgency = fleet, hold, list(copy_to), urgency
         self._site = fleet.network.identity.site
-        self._through_servers = through_servers
+        self._through_servers, self._note_held = through_servers, note_held
         self._turn = Turn(fleet, hold, urgency, priority)
         self._priority = priority
         self._began_s = now_s()
@@ -349,6 +350,7 @@ class PackWriter:
     async def _ask_to_take(self, request: HandOver, pack: _Pack) -> None:
         assert self._server
         self._directory.most_bytes = await self._server.call(request, int)
+        self._note_held(self._server, (place.digest for place in pack.places))
         if self._is_read_back_early and pack.end >= _READ_BACK_PACK_BYTES:
             for batch in batches([place.digest for place in pack.places], MAX_DIGESTS):
                 self._fleet.background.start(self._server.hint(Claim(digests=list(batch))))

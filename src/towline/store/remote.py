@@ -28,7 +28,7 @@ from towline.protocol.datasets import ReadDataset
 from towline.protocol.delivery import ReadInPlace
 from towline.protocol.store import BULK_BYTES, Get, GetThrough, Roster
 from towline.protocol.transfers import Bulk, Urgency
-from towline.store.api import Data, StoreError
+from towline.store.api import Data, ServerId, StoreError
 from towline.store.connections import Connections
 from towline.store.hung_gateways import HungGatewayWatch
 from towline.store.server_list import ServerList
@@ -115,6 +115,10 @@ class Server:
 
     def __str__(self) -> str:
         return f"store {self.index} at {self.site}"
+
+    @property
+    def id(self) -> ServerId:
+        return self.site, self.index
 
     def suspect(self) -> None:
         """On another's word. A probe follows, as after a failure."""

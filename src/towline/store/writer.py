@@ -18,7 +18,7 @@ from towline.host.tasks import batches, together
 from towline.protocol.base import Digest
 from towline.protocol.store import FINAL_CUT_AGAIN, MAX_DIGESTS, AwaitTurn, Claim, Hold, LeaveTurn, Put
 from towline.protocol.transfers import Priority, Urgency
-from towline.store.api import MAX_CHUNK_BYTES, Data, StoreError, digest_of
+from towline.store.api import MAX_CHUNK_BYTES, Data, ServerId, StoreError, digest_of
 from towline.store.fleet import Fleet, worst
 from towline.store.hangs import SURELY_HUNG_S, or_elsewhere, unless_hung
 from towline.store.locating import holders_of
@@ -68,6 +68,7 @@ class SiteWriter:
         self._copy_to = [other for other in copy_to[: fleet.network.deployment.copies] if other != site]
         self._preferred = copy_to
         self.other_sites: set[str] = set()  # those that have taken parts of a cut because this site was hung
+        self.holders: dict[Digest, ServerId] = {}  # of a cut's chunks: the server that last confirmed each
         self._gathered: Chunks = {}
         self._gathered_bytes = 0
         self._recent: OrderedDict[Digest, None] = OrderedDict()
@@ -84,7 +85,14 @@ class SiteWriter:
         if is_own_cut and not self._is_repeat:
             is_alone = bool(copy_to) and not self._copy_to
             self._packs = PackWriter(
-                fleet, hold, self._copy_to, urgency, priority, self._through_servers, is_read_back_early=is_alone
+                fleet,
+                hold,
+                self._copy_to,
+                urgency,
+                priority,
+                self._through_servers,
+                self._note_held,
+                is_read_back_early=is_alone,
             )
 
     async def put(self, data: Data) -> Digest:
@@ -244,7 +252,12 @@ class SiteWriter:
             claim = Claim(digests=list(batch), hold=self._hold, copy_to=self._copy_to, urgency=self._urgency)
             claim.priority = self._priority.after(now_s() - self._began_s)
             had |= await server.call(claim, dict[Digest, int])
+        self._note_held(server, had)
         return had
+
+    def _note_held(self, server: Server, digests: Iterable[Digest]) -> None:
+        if self._hold.epoch:  # an upload may have any number
+            self.holders.update(dict.fromkeys(digests, server.id))
 
     async def _spread(self, site: str, chunks: Chunks) -> None:
         def place(server: Server, digests: list[Digest]) -> Awaitable[None]:
@@ -277,3 +290,4 @@ class SiteWriter:
         put.priority = self._priority.after(now_s() - self._began_s)
         if set(await server.call(put, list[Digest], list(chunks.values()))) != chunks.keys():
             raise StoreError(f"{server} received other data than was sent")
+        self._note_held(server, chunks)

@@ -297,6 +297,7 @@ class Checkpoints:
             pause_s=capture.pause_s,
             store_s=now_s() - started_s,
             left_behind=written.left_behind,
+            holders=written.holders,
             calls=capture.script.calls,
             at_boundary=self._is_cutting_between_steps,
         )

@@ -32,7 +32,7 @@ from towline.protocol.steps import Step
 from towline.protocol.store import Hold
 from towline.protocol.transfers import Priority, Urgency
 from towline.protocol.user_events import Position
-from towline.store.api import StoreError
+from towline.store.api import ServerId, StoreError
 from towline.store.client import StoreClient
 
 log = logging.getLogger(__name__)
@@ -61,6 +61,7 @@ class Written:
     size_bytes: int  # all that it reaches
     written_bytes: int  # of that, what is new
     left_behind: list[str]
+    holders: list[ServerId]  # as in `CutStored`
 
 
 class Cutter:
@@ -272,13 +273,14 @@ class Cutter:
         capture.times.note("root")
         size_bytes, written_bytes = sum(node.size_bytes for node in nodes), sum(node.written_bytes for node in nodes)
         facts = {"steps_s": capture.times.ends_s, "size_bytes": size_bytes, "written_bytes": written_bytes}
-        holders = " and ".join(copy_to[:2]) or "this site"
-        log.info("stored cut %d, for %s", cut, holders, extra=self._gang.own.facts | facts)
+        keepers = " and ".join(copy_to[:2]) or "this site"
+        log.info("stored cut %d, for %s", cut, keepers, extra=self._gang.own.facts | facts)
         if len(self._written_at) > len(sites):  # so that later cuts do not depend on a site that they no longer use
             self.start_afresh()
         self.deliveries.note_stored(cut, root, capture.delivery)
         stored = Stored(root=root, sites=sorted(self._written_at))
-        return Written(stored, size_bytes, written_bytes, max((node.left_behind for node in nodes), key=len))
+        holders = sorted({*writer.holders.values(), *(each for node in nodes for each in node.holders)})
+        return Written(stored, size_bytes, written_bytes, max((node.left_behind for node in nodes), key=len), holders)
 
     async def end(self, *, has_failed: bool = False) -> int:
         """For a cut that has failed, returns the bytes that the nodes have tried to write. A chunk counts once."""

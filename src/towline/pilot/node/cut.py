@@ -17,7 +17,7 @@ from towline.protocol import gang
 from towline.protocol.base import Digest, Incarnation, Refusal
 from towline.protocol.store import FINAL_CUT, Hold
 from towline.protocol.transfers import Urgency
-from towline.store.api import Data, StoreError, Writer
+from towline.store.api import Data, ServerId, StoreError, Writer
 from towline.store.client import StoreClient
 from towline.store.null_writer import NullWriter
 from towline.store.paged.names import paths_in_tree
@@ -178,6 +178,7 @@ class NodeCuts:
         self._tried: dict[Digest, int] = {}  # the new chunks of this attempt, whether or not they were stored
         self._sizes: dict[Digest, int] = {}  # of the chunks that the last stored cut names
         self._manifests: dict[Digest, Sequence[Digest]] = {}  # of that cut
+        self._holders: dict[Digest, ServerId] = {}  # of that cut's chunks and manifests
         self.on_error: Callable[[], None] = lambda: None  # for one of a store or of the system
 
     def expect(self, size_bytes: int, copy_to: Sequence[str], urgency: Urgency) -> None:
@@ -246,14 +247,20 @@ class NodeCuts:
             stored = await cut.store(site, counting)
         finally:
             self._tried = {digest: size for digest, size in counting.sizes.items() if digest not in self._sizes}
-        hashes = step.cut >= FINAL_CUT  # a move may be racing its pilot's end
-        earlier = counting.only_named
-        if step.confirm_at and (gap := await self._store.why_not_held(earlier, step.confirm_at, hashes=hashes)):
-            fate = "has lost" if gap.code == "lost" else "cannot reach"
-            raise CannotCut(f"the store {fate} a part of an earlier cut, so everything is to be written again: {gap}")
+        self._holders = await self._holders_of_earlier(counting.only_named, step) | writer.holders
         self._sizes, self._manifests = counting.sizes, counting.manifests
-        stored.other_sites = sorted(writer.other_sites)
+        stored.other_sites, stored.holders = sorted(writer.other_sites), sorted(set(self._holders.values()))
         return stored
+
+    async def _holders_of_earlier(self, named: set[Digest], step: gang.Store) -> dict[Digest, ServerId]:
+        if not step.confirm_at:
+            return {digest: self._holders[digest] for digest in named if digest in self._holders}
+        try:  # only the output is hashed, since a move may be racing its pilot's end
+            return await self._store.confirm(named, step.confirm_at, hashes=step.cut >= FINAL_CUT)
+        except StoreError as gap:
+            fate = "has lost" if gap.code == "lost" else "cannot reach"
+            why = f"the store {fate} a part of an earlier cut, so everything is to be written again: {gap}"
+            raise CannotCut(why) from None
 
     async def close(self) -> None:
         async with self._changing:
