@@ -186,6 +186,7 @@ long open_elsewhere(struct call *call, const struct stat *directory);
 int is_closed_to_changes(int at, const char *path);
 int is_of_another_process(int fd, const char *given);
 int give_cells_name(char *path, long room);
+void take_cells_name(int folder, char *name);
 void note_if_in_memory(const char *path);
 /* identities.c. Sets `found` to the entry of a file outside, or to null if it has none. Returns 0 or a verdict. */
 long identify(struct call *call, int at, const char *path, const struct stat *status, struct entry **found);

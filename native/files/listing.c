@@ -73,6 +73,8 @@ static long read_names(int fd, long more, struct listing **listing) {
     error = add_names(more, listing);
     for (; offset < (*listing)->names_bytes; offset += name_at(*listing, offset)->d_reclen)
         if (name_at(*listing, offset)->d_type == DT_DIR) *name_at(*listing, offset)->d_name = 0;
+    for (offset = 0; offset < (*listing)->names_bytes; offset += name_at(*listing, offset)->d_reclen)
+        take_cells_name(fd, name_at(*listing, offset)->d_name);
     return error;
 }
 

@@ -1,6 +1,7 @@
 /* Calls about files outside the job's directory. pilot/files/outside/outside.py judges them. */
 #include "call.h"
 #include <netinet/in.h>
+#include <stdlib.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 #include <unistd.h>
@@ -78,19 +79,34 @@ static long report_name(struct call *call) {
     return consent_for_path(call, request, AT_FDCWD, (char *)call->arg[0]);
 }
 
+#define CELLS_ENDING "@rank-"
+
+static int has_cells_names(void) { return shim_cell() >= 0 && !SYS(access, CELLS_NAMES_FILE, F_OK); }
+
 /* Each cell has its own names, as each node would. So in a job with several, a name gets the cell's host name added,
  * unless it is that of a file which is there already, such as a person's input. */
 int give_cells_name(char *path, long room) {
     static const char folder[] = "/dev/shm/";
-    char ending[32] = "@rank-";
-    if (strncmp(path, folder, strlen(folder)) || shim_cell() < 0) return 0;
+    char ending[32] = CELLS_ENDING;
+    if (strncmp(path, folder, strlen(folder))) return 0;
     const char *name = path + strlen(folder);
     if (!*name || *name == '.' || strchr(name, '/') || strstr(name, ending)) return 0;
-    if (SYS(access, CELLS_NAMES_FILE, F_OK) || !SYS(access, path, F_OK)) return 0;
+    if (!has_cells_names() || !SYS(access, path, F_OK)) return 0;
     put_number(ending + strlen(ending), shim_cell(), 10);
     if ((long)(strlen(path) + strlen(ending)) >= room) return 0;
     strcat(path, ending);
     return 1;
+}
+
+/* The reverse, for a listing of /dev/shm, which `folder` has open. Another cell's name is made empty. */
+void take_cells_name(int folder, char *name) {
+    char *ending = strrchr(name, *CELLS_ENDING);
+    if (!ending || strncmp(ending, CELLS_ENDING, strlen(CELLS_ENDING))) return;
+    const char *cell = ending + strlen(CELLS_ENDING);
+    if (!*cell || cell[strspn(cell, "0123456789")] || !has_cells_names()) return;
+    int is_own = atoi(cell) == shim_cell();
+    *ending = 0;
+    if (!is_own || !SYS(faccessat, folder, name, F_OK)) *name = 0; /* a file that has the plain name hides the cell's */
 }
 
 /* Before any call that is given the path. */

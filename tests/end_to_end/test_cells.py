@@ -17,6 +17,12 @@ n=$MPI_LOCALRANKID; [ $n != 0 ] || echo "from $SLURM_PROCID" > /dev/shm/cells-te
 touch here$SLURM_PROCID; until [ $(ls here* | wc -l) = $SLURM_NTASKS ]; do sleep 0.05; done
 echo $SLURM_PROCID $(hostname) $(cat /dev/shm/cells-test)
 """
+GATHER = """
+meet() { touch $1$SLURM_PROCID; until [ $(ls $1* | wc -l) = $SLURM_NTASKS ]; do sleep 0.05; done; }
+echo $SLURM_PROCID > /dev/shm/$1.$SLURM_PROCID.txt; meet made
+[ $MPI_LOCALRANKID != 0 ] || echo $(cat /dev/shm/$1.*.txt) : $(cd /dev/shm; ls $1.* | cut -d . -f 2-)
+meet read
+"""
 PLACES = "sh -c 'echo $SLURM_PROCID $(hostname) $SLURM_LOCALID $MPI_LOCALRANKID $MPI_LOCALNRANKS'"
 
 
@@ -55,6 +61,19 @@ def test_a_job_that_shares_nothing_sees_its_node_though_no_real_one_holds_it(lab
 def test_a_job_that_asks_for_no_nodes_gets_cells_that_all_its_sites_hold(lab, tmp_path):
     _, lines, _ = ended(lab, tmp_path, "-n", 3, "--", "sh", "-c", PLACES)
     assert lines == ["0 rank-0 0 0 2", "1 rank-0 1 1 2", "2 rank-2 0 0 1"]
+
+
+def test_a_scripts_one_node_gives_each_task_its_own_local_id_though_it_has_two_cells(lab, tmp_path):
+    places = "sh -c 'echo $SLURM_PROCID $SLURM_NODEID/$SLURM_NNODES $SLURM_LOCALID $MPI_LOCALRANKID'"
+    _, lines, _ = ended(lab, tmp_path, script(tmp_path, "-n 4", places))
+    assert lines == [f"{rank} 0/1 {rank} {rank % 2}" for rank in range(4)]
+
+
+@pytest.mark.parametrize("options", [[], ["--ranks-per-cell=2", "--site=wide"]], ids=["unforeseen", "one node"])
+def test_a_listing_of_dev_shm_has_the_cells_own_files_under_their_names(lab, tmp_path, options):
+    (tmp_path / "gather").write_text(GATHER)
+    status, lines, _ = ended(lab, tmp_path, *options, "-n", 4, "--", "sh", "gather", tmp_path.name)
+    assert lines == ["0 1 : 0.txt 1.txt", "2 3 : 2.txt 3.txt"], status["reason"]
 
 
 def test_sharing_that_was_not_foreseen_makes_the_cells_whole(lab, tmp_path):
