@@ -79,7 +79,7 @@ class NodeSteps:
         if ranks and step.inherited:
             readers = {process: read_to[process] for process in each.processes if process in read_to}
             each.pipes = StepPipes(readers, joins_outputs=step.inherited.joins_outputs)
-            each.places = StepPlaces(step, context.launch.spec)
+            each.places = StepPlaces(step, context.launch)
         if ranks or not step.request:
             self.table.by_number[step.number], self._work[step.number] = each, _Work(Tasks(self._around.crash))
         return each

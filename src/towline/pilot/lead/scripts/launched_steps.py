@@ -309,7 +309,7 @@ class LaunchedSteps:
         by_node = enumerate(step.ranks_by_node(node.ranks for node in self._gang.launch.nodes))
         live.processes = {node: list(map(step.id_of, ranks)) for node, ranks in by_node if ranks}
         live.collected = dict.fromkeys(live.processes, 0)
-        live.outlets, live.counted_s = Outlets(step, StepPlaces(step, self._spec)), now_s()
+        live.outlets, live.counted_s = Outlets(step, StepPlaces(step, self._gang.launch)), now_s()
 
     async def _ask_nodes(self, live: _Live, request: gang.Request, reply: Any = None) -> list[Any]:
         return await self._gang.ask_some(live.processes, request, reply)

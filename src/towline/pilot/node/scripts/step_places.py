@@ -4,7 +4,8 @@ import bisect
 import os
 
 from towline.protocol.cells import StepCells
-from towline.protocol.jobs import JobSpec
+from towline.protocol.levels import Since
+from towline.protocol.orders import Launch
 from towline.protocol.queue_nodes import count_list, host_list, nodes_of
 from towline.protocol.steps import Step, numbers_in
 
@@ -12,13 +13,15 @@ _MOST_LISTED = 4096  # more than any real node holds, and short enough for a var
 
 
 class StepPlaces:
-    def __init__(self, step: Step, spec: JobSpec) -> None:
+    def __init__(self, step: Step, launch: Launch) -> None:
+        spec = launch.spec
         nodes, self._slots = nodes_of(spec), numbers_in(step.slots)
         starts = [node.slots.start for node in nodes]
         in_job = [bisect.bisect_right(starts, slot) - 1 for slot in self._slots]
         in_step = {node: index for index, node in enumerate(sorted(set(in_job)))}
         self._nodes, self._node_of = [nodes[node] for node in in_step], [in_step[node] for node in in_job]
-        self._step, self._cells = step, StepCells(spec, step) if spec.cells else None
+        counts_by_cell = spec.cells and launch.level < Since.LOCAL_IDS_BY_NODE
+        self._step, self._cells = step, StepCells(spec, step) if counts_by_cell else None
         self._ranks_on: list[list[int]] = [[] for _ in in_step]
         for rank, node in enumerate(self._node_of):
             self._ranks_on[node].append(rank)
