@@ -152,6 +152,7 @@ long change_by_path(struct call *call, int kind, int at, const char *path, int f
 long run_read(struct call *), on_resize(struct call *), on_touch(struct call *);
 long on_seek(struct call *), on_map(struct call *), on_bypass(struct call *);
 long on_sync(struct call *);
+int was_stored_to(struct entry *entry, const struct stat *status);
 long look_at_held(struct call *call, struct entry *entry, int64_t from, int64_t to); /* 0 or a verdict */
 long run_protect(struct call *), run_remap(struct call *);
 /* disk_faults.c */

@@ -12,6 +12,11 @@ long look_at_held(struct call *call, struct entry *entry, int64_t from, int64_t 
     return verdict;
 }
 
+/* The kernel moves a file's time at a store through a mapping. Only a look gives that time to the job. */
+int was_stored_to(struct entry *entry, const struct stat *status) {
+    return entry->flags & HELD && ns_of(status->st_mtim) != entry->mtime_ns;
+}
+
 static long make_present(struct call *call, struct entry *entry, int64_t from, int64_t to) {
     if (entry->flags & HELD_ELSEWHERE && call->number != SYS_mmap) {
         long verdict = from < 0 ? 0 : look_at_held(call, entry, from, to);
@@ -193,6 +198,10 @@ static long change(struct call *call, struct entry *entry, struct stat *status, 
         return need(call, (struct request){UNSEEN, entry->id});
     if (kind == APPENDED && !file_table->alone && !(entry->flags & SOLE) && call->held[0] != &file_table->names)
         return AGAIN;
+    if (kind == TOUCHED && was_stored_to(entry, status)) { /* any other change gives the file a later time */
+        long verdict = look_at_held(call, entry, 0, 0);
+        if (verdict) return verdict;
+    }
 
     int64_t from = size >= 0 ? size : kind == APPENDED ? entry->size : kind == WROTE ? offset_of(call) : 0;
     int64_t to = kind == RESIZED ? INT64_MAX : size >= 0 || kind == TOUCHED ? from : end_of(from, bytes_of(call));

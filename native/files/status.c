@@ -99,8 +99,8 @@ static long on_stat(struct call *call) {
         return NEEDS_MAPPING;
     if (entry) {
         if ((entry->flags & (FOREIGN | HELD_ELSEWHERE)) == FOREIGN) return need(call, (struct request){RECALL, entry->id});
-        int was_stored_to = entry->flags & HELD && ns_of(status->st_mtim) != entry->mtime_ns;
-        if ((was_stored_to || entry->flags & HELD_ELSEWHERE) && (result = look_at_held(call, entry, 0, 0))) return result;
+        int may_lag = was_stored_to(entry, status) || entry->flags & HELD_ELSEWHERE;
+        if (may_lag && (result = look_at_held(call, entry, 0, 0))) return result;
         if (await_batch(entry)) return AGAIN;
         if (file_table->has_rivals && (result = note_status_seen(call, entry))) return result;
         if (S_ISREG(status->st_mode) && (result = mend_if_torn(call, entry, status->st_size))) return result;

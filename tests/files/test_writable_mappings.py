@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import random
 
 import pytest
 
@@ -61,6 +62,104 @@ async def test_the_files_time_moves_with_the_store_and_not_when_that_is_logged(j
     assert not seen.startswith("5.") and await b.shell("cat f >/dev/null; stat -c %.9Y f") == seen
     await job.cut()
     assert await a.shell("stat -c %.9Y f") == seen
+
+
+@pytest.mark.parametrize("call", ["os.chmod('f', 0o444)", "os.fchmod(os.open('f', os.O_RDONLY), 0o600)"])
+async def test_a_change_of_mode_does_not_hide_the_time_of_the_stores(job, call):
+    (a,) = await job.start(1)
+    await a(f"{MAP}; view[0] = 0; view.close(); {call}; open('later', 'w').close()")
+    output = await job.fetch()
+    assert (job.inputs / "f").stat().st_mtime_ns < (output / "f").stat().st_mtime_ns
+    assert (output / "f").stat().st_mtime_ns <= (output / "later").stat().st_mtime_ns
+
+
+async def test_reading_a_mapped_file_elsewhere_changes_nothing(job):
+    a, b = await job.start(2)
+    await a(f"open('f', 'wb').write(b'x' * {SIZE}); {MAP}")
+    await job.cut()
+    await a("view[0] = 0")
+    await job.cut()
+    before = await b.shell("cksum f; stat -c %.9Y f")
+    assert await b.shell("cksum f; stat -c %.9Y f") == before
+    await job.spaces[0].settle()
+    assert job.spaces[0].changed_bytes == 0
+
+
+@pytest.mark.parametrize("packer", [0, 1], ids=["same node", "other node"])
+async def test_a_sparse_archive_has_what_was_stored_into_holes(job, packer):
+    nodes = await job.start(2)
+    await nodes[0](f"os.truncate('f', 0); os.truncate('f', {SIZE}); {MAP}; view[-3:] = b'end'; view.close()")
+    assert await nodes[packer].shell("tar --sparse -cf - f | tar -xOf - | tail -c 3") == "end"
+
+
+async def test_the_same_bytes_are_stored_anew_after_a_truncation(job):
+    a, b = await job.start(2)
+    await a(MAP)
+    for _ in range(2):
+        await a(f"os.truncate('f', 0); os.truncate('f', {SIZE})")
+        assert not any(await b(f"os.pread(os.open('f', os.O_RDONLY), {SIZE}, 0)"))
+        await a(f"view[:] = b'x' * {SIZE}")
+        assert await b(f"os.pread(os.open('f', os.O_RDONLY), {SIZE}, 0).count(b'x')") == SIZE
+    assert (await job.fetch() / "f").read_bytes() == b"x" * SIZE
+
+
+# Returns the bytes that lie in no hole, as a tool that copies sparse files would get them, and the file's time.
+SPARSE_READER = """
+def read_sparsely():
+    with open('f', 'rb', buffering=0) as file:
+        status, at = os.fstat(fd := file.fileno()), 0
+        data = bytearray(status.st_size)
+        while status.st_blocks and at < len(data):
+            try:
+                at = os.lseek(fd, at, os.SEEK_DATA)
+            except OSError:
+                break
+            end = os.lseek(fd, at, os.SEEK_HOLE)
+            data[at:end], at = os.pread(fd, end - at, at), end
+    return bytes(data), status.st_mtime_ns
+"""
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("TOWLINE_TEST_MAPPINGS", "3"))))
+async def test_random_stores_of_few_values_show_as_in_a_plain_file(job, seed):
+    """Equal bytes and holes recur, which is where a table of digests can go wrong."""
+    chance, nodes = random.Random(seed), await job.start(3)
+    expected, holder, seen_ns, is_changed = bytearray(b"." * SIZE), nodes[0], None, True
+    for node in nodes:
+        await node(SPARSE_READER)
+    await holder(MAP)
+    for _ in range(80):
+        start, end = sorted(chance.choice((0, 4096, 1 << 16, 17 << 12, 3 << 16, SIZE)) for _ in "ab")
+        data, kind = bytes([chance.randrange(3)]) * (end - start), chance.choice("sssswtprrrrfcm")
+        if kind in "swtp":
+            is_changed = True
+        if kind == "s":
+            await holder("view[start : start + len(data)] = data", start=start, data=data)
+            expected[start:end] = data
+        elif kind == "w":
+            await holder("os.pwrite(fd := os.open('f', 1), data, start); os.close(fd)", start=start, data=data)
+            expected[start:end] = data
+        elif kind == "t":
+            await holder(f"os.truncate('f', {start}); os.truncate('f', {SIZE})")
+            expected[start:] = bytes(SIZE - start)
+        elif kind == "p" and start < end:
+            await holder(f"view.madvise(mmap.MADV_REMOVE, {start}, {end - start})")
+            expected[start:end] = bytes(end - start)
+        elif kind == "r":
+            code = f"data = os.pread(fd := os.open('f', 0), {end - start}, {start}); os.close(fd)"
+            await (reader := chance.choice(nodes))(code)
+            assert await reader("data") == expected[start:end]
+        elif kind == "f":
+            content, time_ns = await chance.choice(nodes)("read_sparsely()")
+            assert content == expected
+            assert seen_ns is None or (time_ns >= seen_ns if is_changed else time_ns == seen_ns)
+            seen_ns, is_changed = await holder("os.stat('f').st_mtime_ns"), False
+        elif kind == "c":
+            assert (await job.fetch() / "f").read_bytes() == expected
+        elif kind == "m":
+            await holder("view.close()")
+            await (holder := chance.choice(nodes))(MAP)
+    assert (await job.fetch() / "f").read_bytes() == expected
 
 
 async def test_another_node_reads_each_store_and_may_write_once_the_mapping_has_gone(job):

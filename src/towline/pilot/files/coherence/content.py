@@ -377,11 +377,12 @@ class Content:
                         replica.verify(inode, fd)
                     spans = inode.sources.within(ranges[0][0], ranges[-1][1]) if _are_close(ranges) else []
                     fresh = {(start, end) for start, end, source in spans if isinstance(source, Fresh)}
-                    for start, end in ranges:
-                        if file_id in replica.held:
-                            replica.held[file_id].set(start, end, None)
-                        data = bytearray(end - start)
-                        await read_at(fd, memoryview(data)[: max(inode.size - start, 0)], start)
+                    pieces = [(start, bytearray(end - start)) for start, end in ranges]
+                    if held := replica.held.get(file_id):
+                        await held.read_to_send(fd, pieces)
+                    for (start, end), (_, data) in zip(ranges, pieces, strict=True):
+                        if not held:
+                            await read_at(fd, memoryview(data)[: max(inode.size - start, 0)], start)
                         answers.append((data, (start, end) in fresh or _is_all_own(inode.sources, start, end)))
             finally:
                 os.close(fd)

@@ -100,7 +100,7 @@ class WritableMappings:
             self._content.unread.note_asked_for(file_id)
             await self._content.bring(file_id)
             held = _Held(max(time.time_ns(), header.latest_ns))
-            replica.model.watched.setdefault(file_id, []).append(held.blocks.doubtful)
+            replica.model.watched.setdefault(file_id, []).append(held.blocks.unknown)
             with open(await replica.open(file_id, os.O_RDONLY), "rb") as file:
                 await held.blocks.begin(file.fileno())
             while file_id not in self._held:
@@ -109,7 +109,7 @@ class WritableMappings:
                 async with locked(replica, file_id, os.O_RDONLY) as fd:
                     if cuts == replica.fresh.cuts:
                         replica.verify(replica.model.inodes[file_id], fd)
-                        self._held[file_id], replica.held[file_id] = held, held.blocks.doubtful
+                        self._held[file_id], replica.held[file_id] = held, held.blocks
                         replica.entry(file_id).flags |= HELD
                         del self._taking[file_id]
         self._sweeping = self._sweeping or self._tasks.start(self._sweep())
@@ -212,30 +212,29 @@ class WritableMappings:
                 entry.note(status)
                 replica.show(inode)
             if start < end:
-                self._log_writes(file_id, held, (await held.blocks.take_changed(fd, start, end)).within())
+                self._log_writes(file_id, held, await held.blocks.take_changed(fd, inode.sources, start, end))
             if is_over:
                 entry.note(status)
                 entry.flags &= ~HELD
                 replica.show(inode)
                 self._let_go(file_id)
 
-    def _log_writes(self, file_id: int, held: _Held, changed: list[tuple[int, int, None]]) -> None:
+    def _log_writes(self, file_id: int, held: _Held, changed: list[tuple[int, int]]) -> None:
         """The stores are older than this, so they move the file's time only if nothing else has."""
         replica, inode = self._replica, self._replica.model.inodes[file_id]
         if not changed:
             return
         has_time, mtime_ns = inode.mtime_set_ns > held.since_ns, inode.mtime_ns
         time_ns = inode.mtime_set_ns if has_time else max(time.time_ns(), held.since_ns + 1)
-        replica.take([Wrote(file_id, low, high, time_ns) for low, high, _ in changed], show=False)
+        replica.take([Wrote(file_id, low, high, time_ns) for low, high in changed], show=False)
         if has_time and inode.mtime_ns != mtime_ns:
             replica.take([Touched(file_id, time_ns, None, None, mtime_ns)], show=False)
-        for low, high, _ in changed:
-            held.blocks.doubtful.clear(low, high)
+        held.blocks.note_logged(changed)
         replica.show(inode)
 
     def _let_go(self, file_id: int) -> None:
-        watched, doubtful = self._replica.model.watched, self._replica.held.pop(file_id)
-        watched[file_id] = [each for each in watched[file_id] if each is not doubtful]
+        watched, unknown = self._replica.model.watched, self._replica.held.pop(file_id).unknown
+        watched[file_id] = [each for each in watched[file_id] if each is not unknown]
         if not watched[file_id]:
             del watched[file_id]
         del self._held[file_id]

@@ -35,6 +35,7 @@ from towline.pilot.files.replica.early_bytes import EarlyBytes
 from towline.pilot.files.replica.file_table import NO_SLOT, USED_BITS, Entry, FileTable, Record
 from towline.pilot.files.replica.idle_files import UNASKED, IdleFiles
 from towline.pilot.files.replica.inode_records import InodeRecords
+from towline.pilot.files.replica.mapped_blocks import MappedBlocks
 from towline.pilot.files.replica.model import AtNode, Fresh, Inode, Model, is_library, unlinked_name
 from towline.pilot.files.replica.modes import Modes
 from towline.pilot.files.replica.mounts import Mounts
@@ -78,7 +79,7 @@ class Replica:
         self.keeps_all_current = False
         self.fault: CannotFollow | None = None  # that the disk may not show, and for which no cut may count
         self.mapped_elsewhere: set[int] = set()
-        self.held: dict[int, Spans[None]] = {}  # by file that a mapping may change here: `MappedBlocks.doubtful`
+        self.held: dict[int, MappedBlocks] = {}  # by file that a mapping may change here
         self.lately_made = deque[int](maxlen=_MOST_LATELY_MADE)  # by this node's processes
         self.unsynced: set[int] = set()  # see `late_errors.py`
         # For `audit.py`:

@@ -4,7 +4,7 @@ import contextlib
 import os
 import re
 
-from towline.host.layouts.files import MAPPED
+from towline.host.layouts.files import HELD, HELD_ELSEWHERE, MAPPED
 from towline.host.tasks import Tasks
 from towline.pilot.files.coherence.claims import Claims
 from towline.pilot.files.coherence.content import Content
@@ -92,6 +92,8 @@ class ContentRequests:
             async with self._replica.entry(request.file_id).lock:
                 self._replica.drain()
                 inode = self._replica.model.inodes[request.file_id]
+                if self._replica.entry(inode.id).flags & (HELD | HELD_ELSEWHERE):  # any hole may have been stored into
+                    return inode.size + 1
                 allocated_bytes = inode.count_allocated()
                 self._replica.attributes(inode.id).may_have_holes = inode.may_have_holes
         return allocated_bytes + 1
