@@ -3,6 +3,8 @@
 import asyncio
 import os
 import socket
+import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -78,6 +80,54 @@ async def test_errors_names_and_a_write_to_a_closed_peer_are_as_under_tcp(rig):
     (rig.path / "go").touch()
     expected = ["EADDRINUSE ENOTCONN", "EISCONN 6", "(b'x', None) 1999 True", "b'' 3", "EPIPE True"]
     assert await output_of(rig, rig.launch(spec, nodes, checkpoint)) == expected
+
+
+HANG_UPS = (Path(__file__).with_name("programs") / "hang_ups.py").read_text()
+
+
+def under_the_kernel(directory, code):
+    """What rank 0 of two prints."""
+    directory.mkdir()
+    ranks = [
+        subprocess.Popen(
+            ["/usr/bin/python3", "-SBc", code], cwd=directory, env={"PMI_RANK": rank, "GO": "."}, stdout=subprocess.PIPE
+        )
+        for rank in "01"
+    ]
+    return [rank.communicate()[0] for rank in ranks][0].decode().replace("paused\n", "").splitlines()
+
+
+@pytest.mark.parametrize(("before", "after"), [(1, None), (2, None), (1, 2), (2, 1)])
+async def test_a_connection_hangs_up_only_when_the_kernels_would(rig, tmp_path, before, after):
+    """The numbers are of nodes."""
+    expected = await asyncio.to_thread(under_the_kernel, tmp_path / "kernel", HANG_UPS)
+    spec, nodes = await spec_of(rig, 2, HANG_UPS), await rig.add_nodes("a", "a")
+    checkpoint = await cut_at_pause(rig, run := rig.launch(spec, nodes[:before]), 2)
+    if after:
+        await run.stop()
+        run = rig.launch(spec, nodes[:after], checkpoint)
+    (rig.path / "go").touch()
+    assert await output_of(rig, run) == expected
+
+
+INHERITS = """
+import struct
+server = socket.create_server(("127.0.0.1", 0))
+server.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("ll", 0, 20_000))
+server.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+client = socket.create_connection(server.getsockname())
+os.set_blocking(server.fileno(), False)
+accepted = server.accept()[0]
+print(os.get_blocking(accepted.fileno()), accepted.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE))
+if any(accepted.getsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, 16)):
+    try: accepted.recv(1)
+    except BlockingIOError: print("timed out")
+"""
+
+
+async def test_an_accepted_connection_has_its_listeners_options(rig):
+    run = rig.launch(await spec_of(rig, 1, INHERITS), await rig.add_nodes("a"))
+    assert await output_of(rig, run) == ["True 1", "timed out"]
 
 
 SAME_PORT = """

@@ -49,6 +49,7 @@ EXPORT int accept4(int fd, __SOCKADDR_ARG from, socklen_t *bytes, int flags) {
     if (!own_name(fd, &own)) return NEXT(accept4)(fd, from, bytes, flags);
     int new = NEXT(accept4)(fd, (struct sockaddr *)NULL, NULL, flags);
     if (new < 0) return new;
+    copy_options(fd, new);
     widen_send_buffer(new);
     note_connection(new);
     if (!peer_name(new, &peer)) peer.own = own.own; /* it did not come through this library */

@@ -7,6 +7,7 @@
 #define TOWLINE_FABRIC_TCP_H
 #include "fabric/fabric.h"
 #include <netinet/in.h>
+#include <sys/epoll.h>
 
 enum { FIRST_HOST_ADDRESS = 0x7f400000, HOST_ADDRESSES = 1 << 22 }; /* 127.64.0.0/10: that of slot 0, and so on */
 enum { SEND_BUFFER_BYTES = 4 << 20 }; /* as many as TCP's grows to */
@@ -51,6 +52,11 @@ struct tcp_request {
     struct tcp_name candidates[MOST_CANDIDATES];
 };
 
+/* For a call that is made in signal handlers, where `dlsym` must not be. */
+#define FOUND_EARLY(name) \
+    static __typeof__(name) *next_##name(void) { return NEXT(name); } \
+    __attribute__((constructor)) static void find_##name(void) { next_##name(); }
+
 /* hosts.c */
 struct hosts {
     long fd;
@@ -70,8 +76,21 @@ int slot_at(const struct endpoint *endpoint); /* -1 unless it is a host's addres
 /* The names of a socket that has been swapped. Each returns false for any other, and the second if it has no peer. */
 bool own_name(int fd, struct tcp_name *name), peer_name(int fd, struct tcp_name *name);
 
+/* watches.c. The descriptor of an entry may have been closed since, or be another file's. */
+struct watch {
+    int epoll, fd;
+    struct epoll_event event;
+    unsigned long inode;
+};
+void visit_watches(int epoll, void (*visit)(const struct watch *watch, void *context), void *context);
+
+/* hang_ups.c. Whether a connection's own side has ended: it was shut down, or a write has met a closed peer. */
+bool has_stopped_sending(int fd);
+void note_stopped_sending(int fd);
+
 /* swap.c. Puts `new` in the place of `fd`, of its copies and of its entries in epolls, and closes it. */
 void swap_socket(int fd, int new);
+void copy_options(int fd, int new); /* those that a Unix socket has too */
 
 /* ports.c. Each returns 0, -errno, or NOT_OURS if the call is the kernel's. */
 enum { NOT_OURS = 1 };
@@ -83,6 +102,7 @@ const struct sockaddr *for_kernel(const struct sockaddr *given, socklen_t *bytes
 
 /* transfers.c. For a descriptor that has been seen to be a connection. */
 void note_connection(int fd);
+extern bool has_had_connection;
 ssize_t write_to_any(int fd, const void *at, size_t bytes);
 
 /* host_name.c */

@@ -13,11 +13,8 @@
 
 enum { HINTS = 1 << 14 };
 static uint8_t hints[HINTS];
+bool has_had_connection;
 
-/* These calls are made in signal handlers, where `dlsym` must not be. */
-#define FOUND_EARLY(name) \
-    static __typeof__(name) *next_##name(void) { return NEXT(name); } \
-    __attribute__((constructor)) static void find_##name(void) { next_##name(); }
 FOUND_EARLY(write)
 FOUND_EARLY(writev)
 FOUND_EARLY(send)
@@ -25,19 +22,19 @@ FOUND_EARLY(sendto)
 FOUND_EARLY(sendmsg)
 
 void note_connection(int fd) {
+    has_had_connection = true;
     if ((unsigned)fd < HINTS) hints[fd] = 1;
 }
 
 static inline bool may_be_connection(int fd) { return (unsigned)fd < HINTS && hints[fd]; }
 
-/* The socket's priority, which means nothing to it, remembers that its one write has been taken. */
 static bool takes_last_write(int fd) {
     struct tcp_name name;
     struct pollfd state = {fd, POLLRDHUP};
-    int was_taken = 0;
-    SYS(getsockopt, fd, SOL_SOCKET, SO_PRIORITY, &was_taken, &(socklen_t){sizeof was_taken});
-    if (was_taken || !own_name(fd, &name) || SYS(poll, &state, 1, 0) < 1) return false;
-    return !SYS(setsockopt, fd, SOL_SOCKET, SO_PRIORITY, &(int){1}, sizeof(int));
+    if (has_stopped_sending(fd) || !own_name(fd, &name) || SYS(poll, &state, 1, 0) < 1) return false;
+    note_stopped_sending(fd);
+    SYS(shutdown, fd, SHUT_WR); /* this only wakes those that wait for the hang-up */
+    return true;
 }
 
 static ssize_t send_as_tcp(int fd, const struct msghdr *message, int flags) {
