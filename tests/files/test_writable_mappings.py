@@ -187,6 +187,24 @@ assert libc.mprotect(pointer(at), 1 << 20, 1) == 0
     assert await b("open('f').read().index('x')") == 500_000
 
 
+async def test_all_may_map_to_read_through_a_writable_descriptor_once_the_stores_are_over(job):
+    a, b = await job.start(2)
+    await a(MAP + "; view[:4] = b'done'; view.close()")
+    for node in (a, b):
+        await node("import mmap; seen = mmap.mmap(os.open('f', os.O_RDWR), 0, access=mmap.ACCESS_READ)")
+        assert await node("seen[:4]") == b"done"
+
+
+async def test_a_mapping_that_is_made_writable_again_after_a_cut_is_followed(job):
+    a, b = await job.start(2)
+    await a(MAP + "; at, protect = ctypes.byref(ctypes.c_char.from_buffer(view)), ctypes.CDLL(None).mprotect")
+    for word in (b"one", b"two", b"six"):
+        await a("assert protect(at, 1 << 20, 1) == 0")
+        await job.cut()
+        await a("assert protect(at, 1 << 20, 3) == 0; view[:3] = word", word=word)
+        assert await b("open('f', 'rb').read(3)") == word
+
+
 READ_ONLY = "import mmap; seen = mmap.mmap(os.open('f', os.O_RDONLY), 0, prot=1)"
 
 
@@ -216,6 +234,16 @@ async def test_a_library_that_a_linker_maps_and_renames_reaches_the_other_nodes_
     await b("open('libg.so', 'w').write('x')")
     assert isinstance(await b.attempt(MAP.replace("'f'", "'libg.so'")), OSError)
     assert "the library libg.so" in job.failures.pop()
+
+
+async def test_a_file_of_salinity_is_no_library(job):
+    a, b = await job.start(2)
+    names = {"ocean.199001-199012.so.nc": False, "ocean.so.1990.nc": False, "z.so.1.1k": True, "libz.so.debug": True}
+    for name in names:
+        await a(f"open(name, 'w').write('x' * {SIZE})", name=name)
+    await a(MAP.replace("'f'", "'ocean.199001-199012.so.nc'") + "; view[0] = 0")
+    await b("0")
+    assert {name: (job.spaces[1].cwd / name).read_bytes().endswith(b"x") for name in names} == names
 
 
 async def test_a_file_that_is_removed_is_freed_once_its_mapping_has_gone(job):

@@ -97,4 +97,3 @@ class Since:
 
     # Level 8 is this release's.
     LOCAL_IDS_BY_NODE = 8  # in a batch script, SLURM_LOCALID counts the tasks of the script's node, not of the cell
-    VERSIONED_LIBRARY_NAMES = 8  # a file passes for a library only if nothing but a version follows `.so` in its name

@@ -46,6 +46,7 @@ _LIBRARY = "the program mapped the library {} for writing, which other nodes cou
 class _Held:
     since_ns: int
     blocks: MappedBlocks = field(default_factory=MappedBlocks)
+    is_for_mprotect: bool = False  # a process has been allowed to make its mapping writable, and may have yet to
 
 
 class WritableMappings:
@@ -85,6 +86,13 @@ class WritableMappings:
                 self._taking[file_id] = self._tasks.start(self._take(file_id))
             await asyncio.shield(self._taking[file_id])
         return None
+
+    async def keep_for_mprotect(self, file_id: int) -> bool:
+        """After `hold`. Returns False if the file has been let go again. `mprotect` takes no lock, unlike `mmap`."""
+        async with self._logging:
+            if held := self._held.get(file_id):
+                held.is_for_mprotect = True
+            return held is not None
 
     async def _take(self, file_id: int) -> None:
         replica, header = self._replica, self._replica.file_table.header
@@ -194,7 +202,11 @@ class WritableMappings:
                     return await self._log(file_id, start, end, self._is_unmapped if may_let_go else lambda _: False)
 
     def _is_unmapped(self, inode: int) -> bool:
-        return not self.is_restoring and inode not in mapped_inodes(bytes(self._replica.root), to_write=True)
+        return not self.is_restoring and inode not in self._mapped_for_writing()
+
+    def _mapped_for_writing(self) -> set[int]:
+        allowed = {self._replica.entry(each).inode for each, held in self._held.items() if held.is_for_mprotect}
+        return mapped_inodes(bytes(self._replica.root), to_write=True, may_be_made_writable=allowed)
 
     async def _log(self, file_id: int, start: int, end: int, is_unmapped: Callable[[int], bool]) -> None:
         """A process maps a file only under its lock."""
@@ -246,7 +258,7 @@ class WritableMappings:
         while self._held:
             await asyncio.sleep(_SWEEP_EVERY_S)
             if removed := [each for each in self._held if self._replica.model.inodes[each].is_nameless]:
-                mapped = mapped_inodes(bytes(self._replica.root), to_write=True)
+                mapped = self._mapped_for_writing()
                 for file_id in [each for each in removed if self._replica.entry(each).inode not in mapped]:
                     await self._log_between_cuts(file_id, 0, 0, may_let_go=True)
         self._sweeping = None
@@ -260,7 +272,7 @@ class WritableMappings:
     async def settle(self) -> None:
         self._is_in_cut = True
         async with self._logging:
-            mapped = mapped_inodes(bytes(self._replica.root), to_write=True) if self._held else set()
+            mapped = self._mapped_for_writing() if self._held else set()
             for file_id in list(self._held):
                 await self._log(file_id, 0, END, lambda inode: inode not in mapped)
 

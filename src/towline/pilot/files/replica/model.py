@@ -1,6 +1,7 @@
 """The job's files as every node knows them: names, sizes, and who holds each byte. Nothing here touches a disk."""
 
 import itertools
+import re
 import stat
 from array import array
 from collections import Counter, OrderedDict
@@ -21,6 +22,8 @@ _PAGE_BYTES = 4096
 _MOST_SHARES = 50_000
 _MOST_REMOVED = 4096
 
+# Only a version follows `.so`, as in `z.so.1.1k`, unless the name starts with `lib`. CMIP calls salinity `so`.
+_LIBRARY = re.compile(rb"\.so(\.\d[^.]*)*\Z|\Alib.*\.so\.", re.DOTALL)
 _LINK_DRAFT = b".link-"  # in native/files/links_inward.c
 
 
@@ -393,4 +396,4 @@ def _require(ids_are_distinct: bool) -> None:
 def is_library(path: bytes) -> bool:
     """The dynamic loader reads such a file by itself, so it is brought to every node unasked."""
     name = path.rpartition(b"/")[2]
-    return name.endswith(b".so") or b".so." in name
+    return b".so" in name and bool(_LIBRARY.search(name))

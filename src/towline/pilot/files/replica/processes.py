@@ -3,7 +3,7 @@
 import contextlib
 import os
 import stat
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 
 _MOST_SEARCHES = 10
 
@@ -39,8 +39,10 @@ def shared_mappings(process: bytes, root: bytes) -> list[tuple[int, int, int, by
     return found
 
 
-def mapped_inodes(root: bytes, *, to_write: bool) -> set[int]:
-    """Of the files below `root` that a process has mapped; with `to_write`, so that it could change them.
+def mapped_inodes(root: bytes, *, to_write: bool, may_be_made_writable: Container[int] = ()) -> set[int]:
+    """Of the files below `root` that a process has mapped; with `to_write`, so that it can change them.
+
+    For those in `may_be_made_writable`, any shared mapping counts.
 
     A process may hand a mapping to a new child and end, so the search goes on until it finds no new process.
     """
@@ -51,10 +53,9 @@ def mapped_inodes(root: bytes, *, to_write: bool) -> set[int]:
         seen |= new
         for process in new:
             rows = _rows_below(process + b"/maps", root)
-            sure = {int(row[4]) for row in rows if not to_write or row[1][1::2] == b"ws"}
-            inodes |= sure
-            if any(row[1].endswith(b"s") and int(row[4]) not in sure for row in rows):
-                inodes |= _may_be_made_writable(process, root)
+            for rights, inode in ((row[1], int(row[4])) for row in rows):
+                if not to_write or (rights.endswith(b"s") and (b"w" in rights or inode in may_be_made_writable)):
+                    inodes.add(inode)
     return inodes
 
 
@@ -62,19 +63,6 @@ def _rows_below(maps: bytes, root: bytes) -> list[list[bytes]]:
     with contextlib.suppress(OSError), open(maps, "rb") as lines:
         return [line.split(None, 5) for line in lines if root + b"/" in line and root + b"/." not in line]
     return []
-
-
-def _may_be_made_writable(process: bytes, root: bytes) -> set[int]:
-    """Only `smaps` shows that, and it is slow to read."""
-    inodes, inode = set[int](), 0
-    with contextlib.suppress(OSError), open(process + b"/smaps", "rb") as lines:
-        for line in lines:
-            if root + b"/" in line:
-                inode = int(line.split(None, 5)[4])
-            elif line.startswith(b"VmFlags:"):
-                inodes |= {inode} if inode and b" sh " in line and b" mw " in line else set()
-                inode = 0
-    return inodes
 
 
 def runs_code_of(process: bytes, root: bytes, inode: int) -> bool:

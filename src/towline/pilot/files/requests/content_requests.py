@@ -106,8 +106,9 @@ class ContentRequests:
                 entry = replica.file_table.find(os.fstat(replica.root_fd).st_dev, inode)
                 file_id = int(entry.id) if entry and entry.id in replica.slots else None
                 if file_id and self._mappings.is_allowed:
-                    if error := await self.hold(file_id):
-                        return error
+                    while not await self._mappings.keep_for_mprotect(file_id):
+                        if error := await self.hold(file_id):
+                            return error
                     continue
                 replica.fault = MadeWritable(replica.model.path(file_id) if file_id else path[len(root) + 1 :])
                 self._cuts.on_error(replica.fault)
