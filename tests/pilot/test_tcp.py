@@ -94,7 +94,8 @@ def under_the_kernel(directory, code):
         )
         for rank in "01"
     ]
-    return [rank.communicate()[0] for rank in ranks][0].decode().replace("paused\n", "").splitlines()
+    printed, _ = [rank.communicate()[0] for rank in ranks]
+    return printed.decode().replace("paused\n", "").splitlines()
 
 
 @pytest.mark.parametrize(("before", "after"), [(1, None), (2, None), (1, 2), (2, 1)])
