@@ -11,10 +11,12 @@ from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from tests.client.played import played
 from towline.batch.reports import row_of
 from towline.client.workflows.commands import COMMANDS
+from towline.client.workflows.identity import Presence, identities_of, presence_of
 from towline.client.workflows.ledger import Entry
 from towline.client.workflows.queue import Queue
 from towline.client.workflows.tools import needs_of, with_members_apart
@@ -60,7 +62,7 @@ class World:
     def replay_changes(self, job, directory, **_):
         set_aside = self.on_return(job) or []
         self.returned.append(job.id)
-        return SimpleNamespace(notes=[], set_aside=set_aside)
+        return SimpleNamespace(notes=[], set_aside=set_aside, unreached={})
 
     def record_uses(self, *_):
         pass
@@ -329,3 +331,29 @@ def test_a_side_jobs_return_leaves_what_later_jobs_may_have_delivered(world):
     world.queue._adopt = list
     assert world.states == "COMPLETED COMPLETED"
     assert [chain.legs_follow for chain in chains] == [False, True]
+
+
+def test_a_directory_is_waited_for_only_while_its_file_system_is_away(tmp_path):
+    (top := tmp_path / "mount/project/run").mkdir(parents=True)
+    identities = identities_of(str(top))[:3]  # as if `mount` were the root of a file system
+    (tmp_path / "mount").rename(tmp_path / "away"), (tmp_path / "mount").mkdir()
+    assert presence_of(str(top), identities) is Presence.AWAY
+    (tmp_path / "away").rename(tmp_path / "mount")
+    assert presence_of(str(top), identities) is Presence.THERE
+    top.parent.rename(tmp_path / "old")
+    assert presence_of(str(top), identities) is Presence.GONE
+    top.mkdir(parents=True)
+    assert presence_of(str(top), identities) is Presence.GONE
+
+
+def test_a_directory_that_was_seen_missing_stays_lost_though_its_inode_comes_again(world):
+    (top := world.top / "run").mkdir()
+    job = world.add("running")
+    world.queue.ledger.save(
+        replace(world.queue.ledger.get("1"), directory=str(top), identities=identities_of(str(top)))
+    )
+    top.rename(world.top / "away")
+    assert world.states == "RUNNING"
+    (world.top / "away").rename(top)
+    job.state = "completed"
+    assert world.states == "FAILED" and not world.returned

@@ -58,6 +58,35 @@ def test_a_dependency_does_not_bring_back_what_was_removed_after_the_jobs_end(sh
     assert sh(f"rm bad.obs; sbatch -Q --wait -d afterok:{first} --wrap 'echo *.obs >used'; cat used") == "good.obs"
 
 
+@pytest.mark.parametrize("how", ["rm -r run", "mv run old"])
+def test_a_new_directory_of_the_same_name_gets_nothing_of_an_abandoned_job(me, sh, how):  # noqa: F811
+    me("wait", trial := sh("mkdir run; cd run; sbatch --parsable --wrap 'echo trial >restart'"))
+    sh(f"{how}; mkdir run; cd run; sbatch -Q -W -o log --wrap 'cat restart || true'")
+    assert sh(f"sacct -nP -j {trial} -o State; ls run").split() == ["FAILED", "log"]
+
+
+def test_a_poll_after_fetches_only_removes_what_the_jobs_removed(me, sh):  # noqa: F811
+    jobs = []
+    for code in ("echo 1 >state; touch moved; rm stale", "echo 2 >state"):
+        after = f"-d afterok:{jobs[0]}" if jobs else ""
+        jobs.append(sh(f"[ -e state ] || touch stale; sbatch --parsable {after} --wrap '{code}'"))
+        me("wait", jobs[-1]), me("fetch", jobs[-1], ".")
+    sh("echo 20 >state; rm moved")
+    assert sh(f"sacct -nP -o State -j {','.join(jobs)}; ls -I '*.out'; cat state").split() == [
+        "COMPLETED",
+        "COMPLETED",
+        "state",
+        "20",
+    ]
+
+
+def test_a_job_fails_if_its_file_of_writes_cannot_come_back(me, sh):  # noqa: F811
+    sh("echo old >../latest; printf '#!/bin/sh\\n#TOWLINE --writes ../latest\\necho job >../latest' >job.sh")
+    me("wait", job := sh("sbatch --parsable job.sh"))
+    assert sh(f"echo mine >../latest; sacct -nP -o State -j {job}; cat ../latest") == "FAILED\nmine"
+    assert f"its version is {me.cwd}/outside/" in sh("cat slurm-*.out")
+
+
 SESSION = """
 ok=$(sbatch --parsable --wait -p low --mem=100 -t 5 -J tide --wrap 'echo $SLURM_JOB_NAME' -o ok.log)
 bad=$(sbatch --parsable -W -p low --mem=100 -t 5 -J tide -n 2 -N 1 --wrap 'exit 3' -o /dev/null) || echo status $?

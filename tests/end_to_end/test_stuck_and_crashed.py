@@ -9,7 +9,7 @@ import pytest
 from tests.support.command import Command, shared_home  # noqa: F401
 from tests.support.lab import wait_until
 from towline.client import Client
-from towline.client.download import open_snapshot
+from towline.client.snapshots import open_snapshot
 from towline.protocol.base import Refusal
 
 SOURCE = Path(__file__).with_name("programs") / "troubled.c"

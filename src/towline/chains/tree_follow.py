@@ -561,10 +561,11 @@ def fetched_tries(own: Tracked, other: Tracked) -> list[int]:
     return [job for tries in other.lineage.tries.values() for job in tries if had.has_fetched(job)]
 
 
-def refuse_lacked_folders(own: Tracked, other: Tracked) -> None:
-    """After a merge. `own` may have no place for the changes in a folder of `--writes`, and would find it as it was."""
+def refuse_lacked_places(own: Tracked, other: Tracked) -> None:
+    """After a merge. `own` may have no place for the changes to a path of `--writes`, and would find it as it was."""
+    paths = other.files.paths
     lacked = [path for path in other.history if path in own.history and not own.files.travels(path)]
-    for top in other.files.paths.written if other.files.paths else ():
+    for top in (*paths.written, *paths.written_files) if paths else ():
         for path in (path for path in lacked if is_within(path, top)):
             raise Refusal(
                 f"{_name_of(own.history[path].writes[-1])} has changed {shown(path)}, which this job would find as"

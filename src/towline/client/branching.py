@@ -13,7 +13,6 @@ from msgspec.structs import replace
 from towline.batch.arrays import parse_array
 from towline.chains.tree_put import read_destination, read_put
 from towline.client.deliveries import delivery_for
-from towline.client.download import at_newest, open_snapshot
 from towline.client.job import Job
 from towline.client.members import values_by_member
 from towline.client.placeholders import Values, fill
@@ -21,6 +20,7 @@ from towline.client.put_places import PutPlaces
 from towline.client.putting import check_files, describe
 from towline.client.sending import upload_to_any_site
 from towline.client.session import Session
+from towline.client.snapshots import at_newest, open_snapshot
 from towline.client.templates import Templates
 from towline.protocol import api
 from towline.protocol.base import JobId, Refusal

@@ -21,6 +21,7 @@ from towline.client.job import Job
 from towline.client.names import all_jobs, find_ids, find_jobs, listed, read_words
 from towline.client.output import Line, Restart
 from towline.client.session import Session, default_home, find_person
+from towline.client.snapshots import jobs_had_by
 from towline.client.stale import late_inputs
 from towline.client.stale.rivals import Rivals
 from towline.client.troubles import troubles
@@ -285,7 +286,7 @@ class Client:
 
     def jobs_had_by(self, job: JobStatus) -> list[JobId]:
         """Those whose changes its inputs hold."""
-        return self._run(download.jobs_had_by(self._session, job))
+        return self._run(jobs_had_by(self._session, job))
 
     def replay_changes(
         self, job: JobStatus, directory: Path | str, *, exclude: Sequence[str] = (), chain: Chain | None = None

@@ -1,77 +1,34 @@
 """Brings a job's committed files back."""
 
 import asyncio
-import contextlib
 import dataclasses
-import functools
 import math
 import os
-import secrets
 from collections import defaultdict
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import TypeVar
-
-from msgspec.structs import replace
 
 from towline.client.fetching import branch_writes
 from towline.client.fetching.destination import Fetch, Part, write_job
 from towline.client.fetching.following import Chain
 from towline.client.fetching.merging import OnConflict
+from towline.client.fetching.places import places_of
 from towline.client.fetching.receipts import deployment_of
 from towline.client.fetching.record import Owner, count_if_whole, identity_of, prune_records, tries_of
-from towline.client.fetching.view import make_new_written_directories, written_directories
+from towline.client.forwards import Forwards
 from towline.client.session import Session
+from towline.client.snapshots import at_newest, open_snapshot
 from towline.host.tasks import batches, for_each
-from towline.protocol.api import GetJobs, Pin
+from towline.protocol.api import GetJobs
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.jobs import ENDED, JobStatus
-from towline.protocol.snapshot import Snapshot, decode_snapshot
-from towline.store.api import Reader, StoreError
+from towline.store.api import StoreError
 from towline.store.tree import Progress, SubmitterPaths, Tree, read_tree
 from towline.store.tree_namespace import Namespace
 from towline.store.tree_patterns import Patterns
 
-_PIN_S, _UNPIN_PATIENCE_S = 120.0, 1.0
 _JOBS_AT_ONCE = 8
 _STATUSES_AT_ONCE = 100
-
-T = TypeVar("T")
-
-
-@contextlib.asynccontextmanager
-async def open_snapshot(session: Session, job: JobStatus) -> AsyncIterator[tuple[Reader, Snapshot]]:
-    """Keeps the snapshot from being collected while it is read, should a newer checkpoint replace it."""
-    assert job.snapshot
-    pin = Pin(id=job.id, root=job.snapshot.root, for_s=_PIN_S, reader=secrets.token_hex(8))
-
-    async def keep_pinned() -> None:
-        while True:
-            await asyncio.sleep(_PIN_S / 3)
-            with contextlib.suppress(OSError, Refusal):  # if the data is collected, the read reports that
-                await session.leader.call(pin, dict)
-
-    session.store.avoid(await session.leader.call(pin, dict[str, list[int]]))
-    pinning = asyncio.create_task(keep_pinned())
-    try:
-        reader = session.store.reader(job.snapshot.sites)
-        payload = await reader.get_manifest(job.snapshot.root)
-        yield reader, decode_snapshot(f"the stored data of job {job.id}", payload)
-    finally:
-        pinning.cancel()
-        with contextlib.suppress(OSError, Refusal):  # or it would hold its room after it has been replaced or removed
-            await asyncio.wait_for(session.leader.call(replace(pin, for_s=0.0), dict), _UNPIN_PATIENCE_S)
-
-
-async def at_newest(session: Session, job: JobStatus, read: Callable[[JobStatus], Awaitable[T]]) -> tuple[JobStatus, T]:
-    """Calls `read`, and again with the job's new status if its checkpoint was replaced before it could be opened."""
-    while True:
-        try:
-            return job, await read(job)
-        except Refusal as refusal:
-            if refusal.code != "gone" or (newer := await session.job(job.id)).snapshot == job.snapshot:
-                raise
-            job = newer
 
 
 @dataclasses.dataclass
@@ -82,6 +39,7 @@ class Fetched:
     present_files: int  # files that the directory already had
     downloaded_bytes: int
     notes: list[str]  # what else you should know
+    unreached: dict[Path, Path] = dataclasses.field(default_factory=dict)  # by file outside: where the job's version is
 
 
 async def fetch(
@@ -111,7 +69,7 @@ async def write_all(session: Session, places: Sequence[tuple[JobStatus, Path]], 
     """The jobs share their folders of `--writes`, so they take turns there, in the order of their ends."""
     jobs, set_aside = [job for job, _ in places], []
     order = sorted(range(len(jobs)), key=lambda index: (jobs[index].ended_at or math.inf, int(jobs[index].id)))
-    under_way: list[asyncio.Event] = []
+    under_way, forwards = list[asyncio.Event](), Forwards(session, jobs)
 
     async def fetch_one(index: int) -> None:
         earlier = list(under_way)
@@ -119,7 +77,7 @@ async def write_all(session: Session, places: Sequence[tuple[JobStatus, Path]], 
         if jobs[index].state not in ENDED:  # it may have a newer checkpoint since the others were fetched
             jobs[index] = await session.job(jobs[index].id)
         jobs[index], moved = await at_newest(
-            session, jobs[index], lambda job: _write(session, shared, job, places[index][1], earlier)
+            session, jobs[index], lambda job: _write(session, shared, forwards, job, places[index][1], earlier)
         )
         set_aside.extend(moved)
         under_way.remove(done)
@@ -129,7 +87,7 @@ async def write_all(session: Session, places: Sequence[tuple[JobStatus, Path]], 
     await asyncio.to_thread(prune_records)
     _refuse_if_missed(shared, set_aside)
     counts = shared.written_files, shared.present_files, shared.copies.downloaded_bytes
-    return Fetched(jobs, set_aside, *counts, shared.notes)
+    return Fetched(jobs, set_aside, *counts, shared.notes, shared.unreached)
 
 
 async def update_inputs(
@@ -144,21 +102,11 @@ async def update_inputs(
     if not job.snapshot:
         return []
     shared = Fetch(progress, mirrors=True, may_go_on=job.checkpoint is not None, chain=chain or Chain())
-    _, set_aside = await at_newest(session, job, lambda job: _write(session, shared, job, directory))
+    _, set_aside = await at_newest(session, job, lambda job: _write(session, shared, Forwards(session), job, directory))
     for note in shared.notes:
         tell(note)
     _refuse_if_missed(shared, set_aside)
     return set_aside
-
-
-async def jobs_had_by(session: Session, job: JobStatus) -> list[JobId]:
-    try:
-        inputs = await read_tree(session.store.reader(job.inputs.sites), job.inputs.root) if job.inputs else Tree([])
-    except StoreError as error:
-        if error.code != "lost":  # a fetch then takes each file for one that the job wrote
-            raise
-        return []
-    return list(map(str, inputs.had))
 
 
 def _refuse_if_missed(shared: Fetch, set_aside: list[Path]) -> None:
@@ -173,11 +121,16 @@ def _refuse_if_missed(shared: Fetch, set_aside: list[Path]) -> None:
 
 
 async def _write(
-    session: Session, shared: Fetch, job: JobStatus, directory: Path, earlier: Sequence[asyncio.Event] = ()
+    session: Session,
+    shared: Fetch,
+    forwards: Forwards,
+    job: JobStatus,
+    directory: Path,
+    earlier: Sequence[asyncio.Event] = (),
 ) -> list[Path]:
     """Writes the job's committed files, which are its inputs if it has no checkpoint yet.
 
-    Its folders of `--writes` wait for the `earlier` events.
+    If it has paths of `--writes`, it waits for the `earlier` events.
     """
     if not job.inputs:
         return []
@@ -224,17 +177,14 @@ async def _write(
             part = dataclasses.replace(part, whole=await asyncio.to_thread(_delivered_whole, delivered, output))
             if goes_on and shared.postpones_delivered:
                 part = dataclasses.replace(part, postponed=places | {root: delivered})
-        write = functools.partial(write_job, shared, output_reader, identity, inputs, output)
-        if inputs.paths and inputs.paths.written:
-            await asyncio.to_thread(make_new_written_directories, inputs.paths, inputs, output)
-        written = written_directories(inputs.paths, root) if inputs.paths else []
-        set_aside = await write(directory, "" if written or part.postponed else version, reader, owner, part)
-        part = dataclasses.replace(part, is_interim=goes_on, is_written_directory=True)
-        for event in earlier if written else ():
+        asks = not (shared.mirrors or shared.chain.is_copy)  # `run` and the stand-ins bring each leg back in its turn
+        kept_out = await forwards.places_past(job, inputs, output, root) if asks else set()
+        part = dataclasses.replace(part, places=await asyncio.to_thread(places_of, inputs, output, root, kept_out))
+        has_writes = bool(inputs.paths and (inputs.paths.written or inputs.paths.written_files))
+        for event in earlier if part.places.folders or part.places.files else ():
             await event.wait()
-        for top in written:
-            set_aside += await write(Path(os.fsdecode(top)), "", reader, part=part)
-        return set_aside
+        version = "" if has_writes or part.postponed else version
+        return await write_job(shared, output_reader, identity, inputs, output, directory, version, reader, owner, part)
 
 
 async def _identify(session: Session, shared: Fetch, ids: Sequence[JobId]) -> None:
@@ -256,7 +206,7 @@ async def _earlier_legs(session: Session, shared: Fetch, job: JobStatus) -> list
 
 def _confine(paths: SubmitterPaths) -> None:
     """Nothing will be written outside the directory that the job is fetched to."""
-    paths.written, paths.shared_targets = [], paths.targets
+    paths.written, paths.written_files, paths.shared_targets = [], [], paths.targets
 
 
 def _delivery_places(job: JobStatus) -> dict[bytes, Patterns]:

@@ -8,9 +8,9 @@ from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass
 from typing import Any, Literal
 
-from towline.client.download import at_newest, open_snapshot
 from towline.client.replay import Replay
 from towline.client.session import Session
+from towline.client.snapshots import at_newest, open_snapshot
 from towline.net.channel import Channel
 from towline.protocol.base import Endpoint, Incarnation, JobId, Refusal
 from towline.protocol.jobs import ENDED, JobStatus

@@ -8,9 +8,9 @@ from dataclasses import dataclass
 
 import msgspec
 
-from towline.client.download import at_newest, open_snapshot
 from towline.client.replay import Replay
 from towline.client.session import Session
+from towline.client.snapshots import at_newest, open_snapshot
 from towline.net.channel import Channel
 from towline.net.handshake import OtherRelease
 from towline.protocol.api import AwaitChange, Changes

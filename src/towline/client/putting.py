@@ -12,10 +12,10 @@ from pathlib import Path
 
 from towline.chains.tree_put import read_destination, read_put
 from towline.client import output
-from towline.client.download import open_snapshot
 from towline.client.put_places import PutPlaces, may_have_other_places, read_places
 from towline.client.sending import upload_to_any_site
 from towline.client.session import Session
+from towline.client.snapshots import open_snapshot
 from towline.client.templates import columns_in
 from towline.host.clock import now_s
 from towline.host.tasks import batches, for_each

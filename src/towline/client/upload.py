@@ -169,10 +169,8 @@ class Submission:
         try:
             return await self._session.leader.call(request, list[JobId])
         except Refusal:
-            if not any(scan.removed_since_fetch or scan.from_checkpoints for scan in scans.values()):
+            if not _forget_newest_facts(list(scans.values())):
                 raise
-        for scan in scans.values():  # the key may be from an earlier release, whose inputs lack these
-            scan.removed_since_fetch, scan.from_checkpoints = {}, {}
         return await self._repeat(scans, progress)
 
     async def _survey_datasets(self, progress: Progress | None) -> list[Dataset]:
@@ -269,6 +267,18 @@ def _identify(members: Sequence[Member], *, is_repeat: bool) -> None:
             ids[software] = hash_files(files), former
         member.spec.content_id, member.spec.former_content_ids = ids[software]
         member.spec.needs_id = member.needs.id if member.needs else ""
+
+
+def _forget_newest_facts(scans: Sequence[Scanned]) -> bool:
+    """A key may be from an earlier release, whose inputs lack them. Returns whether there were any."""
+    if any(scan.paths.written_files for scan in scans):
+        for scan in scans:
+            scan.paths.written_files = []
+        return True
+    has_any = any(scan.removed_since_fetch or scan.from_checkpoints for scan in scans)
+    for scan in scans:
+        scan.removed_since_fetch, scan.from_checkpoints = {}, {}
+    return has_any
 
 
 def _scan(

@@ -14,7 +14,7 @@ from weakref import WeakValueDictionary
 
 import msgspec
 
-from towline.chains.tree_follow import Comparing, Merge, fetched_tries, refuse_lacked_folders
+from towline.chains.tree_follow import Comparing, Merge, fetched_tries, refuse_lacked_places
 from towline.chains.tree_history import Tracked
 from towline.chains.tree_join import Join, Output
 from towline.coordinator.state.chains.dependencies import Gathered
@@ -119,8 +119,8 @@ async def _follow(store: StoreClient, order: GatherInputs, content: StoredConten
             are_equal = None
             while files := await asyncio.to_thread(_next_to_compare, merge, are_equal):
                 are_equal = await content.are_equal(*files)
-            if other.files.paths and other.files.paths.written:
-                await asyncio.to_thread(refuse_lacked_folders, own, other)
+            if other.files.paths and (other.files.paths.written or other.files.paths.written_files):
+                await asyncio.to_thread(refuse_lacked_places, own, other)
     await asyncio.to_thread(own.forget_oldest, {each.run.job for each in (order.submitter, *jobs) if each})
     return await asyncio.to_thread(own.to_inputs)
 

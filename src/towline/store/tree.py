@@ -29,6 +29,7 @@ MAX_PATH_BYTES = 4095
 MAX_NAME_BYTES = 255
 MAX_LINKS = 40  # that one path may lead through, as in Linux
 SOUGHT_NAME_BYTES, WAS_PUT = 55, 2**62  # see `Tree.sought`
+MOST_GIVEN = 5000  # see `Sights.given`
 UNKNOWN_FORK = -1  # in `Write.forks`: that checkpoint is no longer stored
 FORGOTTEN = 0  # as a `Write.job`: several of `Lineage.forgotten`, whose appends have been joined
 _IN_THREAD_FROM_ENTRIES = 500
@@ -92,7 +93,9 @@ class SubmitterPaths(msgspec.Struct):
     # The directories of `--writes`, of which none lies inside another. Each is within a target or the input directory,
     # and only such a target may hold the input directory.
     written: list[bytes] = []
-    written_files: list[bytes] | None = None  # the single files of `--writes`. None: an earlier release did not say
+    # The files of `--writes` that lie in none of those, nor in the input directory. Earlier releases listed none, so
+    # their jobs' files pass for links' targets.
+    written_files: list[bytes] = []
 
 
 class Nameless(msgspec.Struct, array_like=True):
@@ -156,6 +159,9 @@ class Sights(msgspec.Struct, omit_defaults=True):
     appending: set[int] = set()  # the ids of the files that Fortran has opened at their ends
     opened: dict[int, int] = {}  # the inputs that it has opened by name, by their indexes
     removed: dict[bytes, int] = {}  # the absolute paths that an input has left, and when anything last left them
+    # The last MOST_GIVEN times at which a rename or a link gave a name, by the folder's id and that name, or at which a
+    # file was given a time other than the present, by its id and no name.
+    given: dict[tuple[int, bytes], int] = {}
 
 
 class Tree(msgspec.Struct):
@@ -196,6 +202,9 @@ class Tree(msgspec.Struct):
     real_names: dict[bytes, list[bytes]] = {}
     # The last change by a job whose files these are, on that job's clock. A later time of a file was set on purpose.
     latest_ns: int = 0
+    # In the output of a batch script's job only: for each entry, when it had both its name and its content, or 0 if the
+    # job has left it alone. Earlier releases did not say.
+    placed_ns: list[int] = []
 
     @property
     def inside(self) -> list[Entry]:
@@ -266,8 +275,8 @@ def check_tree(entries: Iterable[Entry], *, may_be_absolute: bool = False) -> No
 
 
 def check_paths(paths: SubmitterPaths) -> None:
-    listed = (paths.written, paths.targets, paths.shared_targets, paths.directories_on_the_way, paths.links_on_the_way)
-    for path in itertools.chain([paths.directory, paths.logical_directory], *listed):
+    listed = (paths.written, paths.written_files, paths.targets, paths.shared_targets, paths.directories_on_the_way)
+    for path in itertools.chain([paths.directory, paths.logical_directory], *listed, paths.links_on_the_way):
         first, *names = path.split(b"/")
         if first or not names or {b"", b".", b".."}.intersection(names) or b"\0" in path:
             raise StoreError(f"invalid tree: {path[:200]!r} is not a plain absolute path", "invalid")
@@ -284,7 +293,8 @@ def check_whole_tree(tree: Tree) -> Tree:
     for entry in (*tree.displaced, *tree.elsewhere):
         check_tree([msgspec.structs.replace(entry, path=b"displaced")])
     indexes = [*tree.supplied, *tree.given, *tree.rewritten, *tree.linked_symlinks, *tree.linked_symlinks.values()]
-    if len(tree.origins) not in (0, len(tree.entries)) or not all(0 <= at < len(tree.entries) for at in indexes):
+    counts = {len(tree.origins), len(tree.placed_ns)}
+    if not counts <= {0, len(tree.entries)} or not all(0 <= at < len(tree.entries) for at in indexes):
         raise StoreError("invalid tree: it describes entries that it does not have", "invalid")
     return tree
 
@@ -292,8 +302,9 @@ def check_whole_tree(tree: Tree) -> Tree:
 def encode_tree(tree: Tree) -> bytes:
     check_whole_tree(tree)
     fields = {name: value for name, value in msgspec.structs.asdict(tree).items() if value or name == "entries"}
-    if tree.paths and not tree.paths.written:  # so a repeated submission keeps the digest that earlier releases gave it
-        fields["paths"] = {name: each for name, each in msgspec.structs.asdict(tree.paths).items() if name != "written"}
+    if tree.paths:  # so a repeated submission keeps the digest that earlier releases gave it
+        paths = msgspec.structs.asdict(tree.paths).items()
+        fields["paths"] = {name: each for name, each in paths if each or name not in ("written", "written_files")}
     return msgspec.msgpack.encode({"version": _FLAT if tree.paths else 1, **fields})
 
 

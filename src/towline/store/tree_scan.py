@@ -122,6 +122,9 @@ class Scanner:
         directories = sorted(path for path in way.directories if path and not is_held(path))
         paths = SubmitterPaths(root, logical, mode, targets, [], directories, sorted(links_on_the_way))
         paths.written = sorted(top for top in written if written.isdisjoint(parents_of(top)))
+        paths.written_files = sorted(
+            path for path in changeable - written if {root, *written}.isdisjoint(parents_of(path))
+        )
         return Scanned(paths, inside, outside | links_on_the_way)
 
     def _written_path(self, name: bytes, way: _Way) -> bytes:

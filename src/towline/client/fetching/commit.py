@@ -1,21 +1,26 @@
 """Carries out a plan once its drafts are filled. Each path is checked again, since the user may have changed it."""
 
 import contextlib
+import enum
 import errno
 import filecmp
+import functools
 import itertools
 import os
 import shutil
 import stat
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import replace
 from pathlib import Path
+from typing import NamedTuple
 
 from towline.client.fetching.appending import Appends, append, pieces_in
 from towline.client.fetching.contents import fingerprint
-from towline.client.fetching.folders import Folders
+from towline.client.fetching.folders import WHILE_FILLED, Folders
+from towline.client.fetching.order import LAST_NS, Order
 from towline.client.fetching.plan import FileStep, Plan, Planner, Way, changed_ranges
-from towline.client.fetching.record import changing_files_in
+from towline.client.fetching.record import changing_files_in, is_as
 from towline.client.fetching.transfer import (
     changed_meanwhile,
     copy_range,
@@ -27,32 +32,70 @@ from towline.client.fetching.transfer import (
 from towline.host.removal import remove_tree
 from towline.protocol.base import Refusal
 from towline.store.times import both_times, mtime_of
-from towline.store.tree import MAX_NAME_BYTES, Directory, File, Symlink
+from towline.store.tree import MAX_NAME_BYTES, Directory, File, Symlink, parents_of
 from towline.store.tree_out import write_all
 
 _BLOCK_BYTES = 4 << 20
 
 
+class Stage(enum.IntEnum):
+    """The order of changes that have the same time. Without an `Order`, all have."""
+
+    NAMELESS = enum.auto()
+    EARLY_REMOVAL = enum.auto()
+    DIRECTORY = enum.auto()
+    LINK = enum.auto()
+    FILE = enum.auto()
+    FURTHER_NAME = enum.auto()
+    REMOVAL = enum.auto()  # after the new name of a file that was renamed
+
+
+class Change(NamedTuple):
+    at_ns: int
+    stage: Stage
+    commit: "Commit"
+    subject: FileStep | Callable[[], None]
+
+
+def run_together(commits: Sequence["Commit"]) -> None:
+    """Carries out the plans for all of a job's places, as one list of changes."""
+    changes = sorted((change for commit in commits for change in commit.changes()), key=lambda change: change[:2])
+    for (commit, _), run in itertools.groupby(changes, lambda change: (change.commit, change.commit.run_of(change))):
+        subjects = [change.subject for change in run]
+        commit.put_files([each for each in subjects if isinstance(each, FileStep)])
+        for apply in (each for each in subjects if not isinstance(each, FileStep)):
+            apply()
+    for commit in commits:
+        commit.folders.finish()
+
+
 class Commit:
-    def __init__(self, planner: Planner, plan: Plan) -> None:
-        self._planner, self._plan, self._record = planner, plan, planner.record
+    def __init__(self, planner: Planner, plan: Plan, order: Order | None = None) -> None:
+        self._planner, self._plan, self._record, self._order = planner, plan, planner.record, order
         self.folders = Folders(planner, plan)
         # By draft: a temporary hard link to a file that is changed in place, whose old name may be removed first.
         self._carried: dict[bytes, bytes] = {}
         self._changed: set[tuple[int, int]] = set()  # inodes that were changed in place, and so look edited
+        self._ready: dict[bytes, tuple[bytes, str]] = {}  # by draft: the inode and its hash, if it came with its folder
+        self._steps: dict[bytes, FileStep] = {}  # by name: the step that gives its inode the first of its names
+        self._noted: set[bytes] = set()  # the names of files that have come
         self.set_aside: list[Path] = []
 
     @property
     def draft_directories(self) -> set[bytes]:
-        links = (link.path for link in self._plan.links)
+        links = [link.path for link in self._plan.links]
+        links += (each.path for each in self._plan.directories if self._order and not self._plan.found[each.path])
         files = (path for step in self._plan.files for path in (step.draft, *step.names))
         return {os.path.dirname(path) for path in (*links, *files)}
 
     def prepare(self) -> None:
-        """Makes the directories that nothing is in the way of, so that drafts can lie beside their files."""
+        """Makes the directories that nothing is in the way of, so that drafts can lie beside their files.
+
+        With an order they wait for their turns, and the drafts lie in the nearest folder that exists.
+        """
         found, ready = self._plan.found, set()
         self.folders.open()
-        for directory in self._plan.directories:
+        for directory in () if self._order else self._plan.directories:
             real, status = directory.path, found[directory.path]
             if os.path.dirname(real) in found and os.path.dirname(real) not in ready:
                 continue
@@ -82,28 +125,104 @@ class Commit:
             with contextlib.suppress(OSError):
                 for real in self._planner.drafts_in(directory):
                     if real not in own and real not in self._planner.wanted:
-                        os.unlink(real)
+                        _remove_draft(real)
 
-    def run(self) -> None:
-        plan = self._plan
+    def changes(self) -> list[Change]:
+        """Call it once, just before they are made."""
+        plan, order, changes = self._plan, self._order or Order(), list[Change]()
+
+        def add(at_ns: int, stage: Stage, real: bytes, action: Callable[[], None]) -> None:
+            changes.append(Change(at_ns, stage, self, functools.partial(_naming, real, action)))
+
+        for real in plan.removals:
+            stage = Stage.REMOVAL if self._order else Stage.EARLY_REMOVAL
+            add(order.goes_ns.get(real, 0), stage, real, functools.partial(self._remove, real))
+        for real in (each.path for each in plan.directories):
+            add(order.comes_ns.get(real, 0), Stage.DIRECTORY, real, functools.partial(self._put_directory, real))
+        for link in plan.links:
+            add(order.comes_ns.get(link.path, 0), Stage.LINK, link.path, functools.partial(self._put_link, link))
         for step in plan.files:
             self._check_unchanged(step)
-        self._put_files([step for step in plan.files if step.is_nameless])
-        for real in plan.removals:
-            with naming(real):
-                self._remove(real)
-        for directory in plan.directories:
-            with naming(directory.path):
-                self._make_directory(directory.path)
-        for link in plan.links:
-            with naming(link.path):
-                self._put_link(link)
-        named = [step for step in plan.files if not step.is_nameless]
-        for steps in _as_written(named) if self._planner.replays else [named]:
-            self._put_files(steps)
-        self.folders.finish()
+            if step.is_nameless:
+                changes.append(Change(-LAST_NS, Stage.NAMELESS, self, step))
+                continue
+            times = {name: order.comes_ns.get(name, 0) for name in step.names}
+            first_ns = times[step.names[0]] if step.adding else min(times.values())  # lines go to that name
+            first = [name for name in step.names if times[name] <= first_ns]
+            part = step if first == step.names else replace(step, names=first)
+            changes.append(Change(first_ns, Stage.FILE, self, part))
+            self._steps.update(dict.fromkeys(step.names, part))
+            for name in (name for name in step.names if name not in first):
+                add(times[name], Stage.FURTHER_NAME, name, functools.partial(self._add_name, first[0], name, step))
+        return changes
 
-    def _put_files(self, all_steps: list[FileStep]) -> None:
+    def run_of(self, change: Change) -> object:
+        """Neighbours for which this is equal are made together, in any order."""
+        if self._order and isinstance(step := change.subject, FileStep):
+            return step.adding is None, os.path.dirname(step.names[0])
+        return change.stage
+
+    def _add_name(self, first: bytes, name: bytes, step: FileStep) -> None:
+        """Gives a hard link to a file that has come."""
+        written, status = self._record.written[first], status_of(first)
+        if not (status and is_as(written.entry, written.mtime_ns, status, first)) and not written.is_merged:
+            raise changed_meanwhile(first)
+        self._link(first, name)
+        for each in (first, name):
+            self._note(each, step, written.fingerprint, is_merged=written.is_merged)
+
+    @functools.cached_property
+    def _held(self) -> dict[bytes, list[Directory | Symlink | tuple[bytes, FileStep]]]:
+        """By new folder: what it held when it got its name, parents first."""
+        plan, comes_ns = self._plan, self._order.comes_ns if self._order else {}
+        entries: list[tuple[bytes, Directory | Symlink | tuple[bytes, FileStep]]] = []
+        entries += ((each.path, each) for each in plan.directories)
+        entries += ((each.path, each) for each in plan.links)
+        entries += ((name, (name, step)) for name, step in self._steps.items())
+        held = defaultdict(list)
+        for real, entry in entries:
+            above = (each for each in parents_of(real) if comes_ns.get(each) == comes_ns.get(real) != 0)
+            if tops := [each for each in above if not self._planner.is_directory(each)] if comes_ns else []:
+                held[tops[-1]].append(entry)
+        return held
+
+    def _put_directory(self, real: bytes) -> None:
+        """One that was moved into its place is filled under a draft's name, and its files are then only noted."""
+        if (held := self._held.get(real)) and not ((status := status_of(real)) and stat.S_ISDIR(status.st_mode)):
+            draft = self._planner.draft_in(os.path.dirname(real), real, "folder")
+            try:
+                self._fill_folder(draft, real, held)
+            except OSError:  # as without hard links. The files then come one by one
+                _remove_draft(draft)
+            else:
+                self._clear_for_directory(real)
+                os.rename(draft, real)
+        self._make_directory(real)
+
+    def _fill_folder(
+        self, draft: bytes, top: bytes, held: Iterable[Directory | Symlink | tuple[bytes, FileStep]]
+    ) -> None:
+        self._record.written.pop(top, None)
+        os.mkdir(draft, WHILE_FILLED)
+        for entry in held:
+            if isinstance(entry, Directory):
+                os.mkdir(draft + entry.path[len(top) :], WHILE_FILLED)
+            elif isinstance(entry, Symlink):
+                os.symlink(entry.target, draft + entry.path[len(top) :])
+                self._record.written[entry.path] = self._planner.written_link(entry)
+            elif entry[0] not in entry[1].names and (first := entry[1].names[0]) in self._noted:
+                os.link(first, draft + entry[0][len(top) :])
+            else:
+                name, step = entry
+                if step.way is Way.APPEND and step.adding:
+                    if not step.adding.has_whole:
+                        continue
+                    step.way, step.adding.begins_again = Way.NEW, True
+                if step.draft not in self._ready:
+                    self._ready[step.draft] = self._make_ready(step)
+                os.link(self._ready[step.draft][0], draft + name[len(top) :])
+
+    def put_files(self, all_steps: list[FileStep]) -> None:
         """Appends come last, so that a refusal to make one holds nothing else back."""
         for holder, steps in _grouped(all_steps, lambda step: None if step.adding else step.names[0]):
             with changing_files_in(holder):
@@ -161,7 +280,7 @@ class Commit:
         if stat.S_ISDIR(status.st_mode) and isinstance(self._planner.sent[real].entry, Directory):
             with contextlib.suppress(OSError):
                 os.rmdir(real)
-        elif self._planner.known(real, status) or self._is_spent(real):
+        elif self._is_ours(real, status):
             os.unlink(real)
             self._record.written.pop(real, None)
 
@@ -190,12 +309,26 @@ class Commit:
     def _make_directory(self, real: bytes) -> None:
         status = status_of(real)
         if not (status and stat.S_ISDIR(status.st_mode)):
-            self._make_room(real, status)
-            with contextlib.suppress(FileNotFoundError):
-                os.unlink(real)
+            self._clear_for_directory(real)
             self.folders.make(real)
 
+    def _clear_for_directory(self, real: bytes) -> None:
+        self._make_room(real, status_of(real))
+        with contextlib.suppress(FileNotFoundError):
+            os.unlink(real)
+
     def _put_file(self, step: FileStep) -> None:
+        first = step.names[0]
+        inode, hashed = self._ready.get(step.draft) or self._make_ready(step)
+        if inode == step.draft and len(step.names) == 1 and step.draft not in self._ready:
+            self._replace(first, inode)
+        else:
+            self._name(inode, step)
+        for name in step.names:
+            self._note(name, step, hashed)
+
+    def _make_ready(self, step: FileStep) -> tuple[bytes, str]:
+        """Returns a name of the inode that now has the step's content and attributes, and its hash."""
         file, first, inode = step.file, step.names[0], step.draft
         if step.way is Way.IN_PLACE:
             assert step.old
@@ -208,12 +341,7 @@ class Commit:
             inode = first
         else:
             _set_attributes(inode, file, self._mode_for(step))
-        if inode == step.draft and len(step.names) == 1:
-            self._replace(first, inode)
-        else:
-            self._name(inode, step)
-        for name in step.names:
-            self._note(name, step, hashed)
+        return inode, hashed
 
     def _mode_for(self, step: FileStep) -> int | None:
         """None to leave it. A mode that the user gave an earlier result passes to the next, if the jobs' agree."""
@@ -312,17 +440,21 @@ class Commit:
         self._record.written[link.path] = self._planner.written_link(link)
 
     def _note(self, real: bytes, step: FileStep, hashed: str, *, is_merged: bool = False) -> None:
-        status = os.lstat(real)
         written = self._record.written[real] = step.written(real, self._planner.descent)
-        written.mtime_ns, written.ctime_ns = mtime_of(status), status.st_ctime_ns
+        self._noted.add(real)
+        if status := status_of(real):  # a driver that has waited for the file may remove it at once
+            written.mtime_ns, written.ctime_ns = mtime_of(status), status.st_ctime_ns
         written.fingerprint, written.is_merged = hashed, is_merged
 
 
-def _as_written(steps: list[FileStep]) -> Iterable[list[FileStep]]:
-    """Oldest first, so that a file which says that the job is done appears after its results."""
-    by_time = sorted(steps, key=lambda step: step.file.mtime_ns)
-    runs = itertools.groupby(by_time, lambda step: (step.adding is None, os.path.dirname(step.names[0])))
-    return (list(run) for _, run in runs)
+def _naming(real: bytes, action: Callable[[], None]) -> None:
+    with naming(real):
+        action()
+
+
+def _remove_draft(real: bytes) -> None:
+    if status := status_of(real):
+        remove_tree(os.fsdecode(real)) if stat.S_ISDIR(status.st_mode) else os.unlink(real)
 
 
 def _grouped(

@@ -1,38 +1,34 @@
 """Takes one job's files through the steps of this package."""
 
 import asyncio
+import contextlib
 import functools
+import itertools
 import os
 import stat
 from collections import ChainMap
-from collections.abc import Callable, Collection, Mapping, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Collection, Mapping, Sequence
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
-import msgspec
-
 from towline.client.fetching import following
+from towline.client.fetching.attempt import Attempt, commit_together
 from towline.client.fetching.choice import narrowed
-from towline.client.fetching.commit import Commit
 from towline.client.fetching.contents import Contents
 from towline.client.fetching.folders import close_opened
 from towline.client.fetching.following import Chain
-from towline.client.fetching.merging import OnConflict, find_spent, refuse_to_drop_lines, settle_conflicts
+from towline.client.fetching.merging import LinesDue, OnConflict, find_spent, refuse_to_drop_lines, settle_conflicts
+from towline.client.fetching.order import order_of
+from towline.client.fetching.places import NO_PLACES, Kind, Places
 from towline.client.fetching.plan import Plan, Planner, Way
 from towline.client.fetching.receipts import Arrival, Had, lacked_by
 from towline.client.fetching.record import (
-    Changing,
     Descent,
     Owner,
     Record,
     has_record,
-    is_as,
     load_record,
-    retire_record,
-    save_record,
-    state_folder,
     taking_turns,
-    write_state,
     written_by_runs,
 )
 from towline.client.fetching.site_copies import refuse_to_move
@@ -48,6 +44,7 @@ from towline.store.tree import Directory, File, Progress, Symlink, Tree, is_with
 from towline.store.tree_patterns import Patterns
 
 _ATTEMPTS = 5
+_MOST_NAMED = 5
 
 
 @dataclass
@@ -75,6 +72,7 @@ class Fetch:
     patterns: Patterns = field(default_factory=Patterns)
     copies: LocalCopies = field(default_factory=LocalCopies)
     notes: list[str] = field(default_factory=list)  # for the user
+    unreached: dict[Path, Path] = field(default_factory=dict)  # as in `View`
     missed: list[bytes] = field(default_factory=list)  # inputs whose hard links from elsewhere lack the job's change
     done_bytes: int = 0
     total_bytes: int = 0
@@ -92,13 +90,17 @@ class Part:
     """Which of a job's files go to a directory, and how."""
 
     is_interim: bool = False  # they are a checkpoint's, which the directory follows
-    is_written_directory: bool = False  # it is one of `--writes`, and gets the job's changes to it
+    places: Places = NO_PLACES
     delivered: Mapping[bytes, Patterns] = field(default_factory=dict)  # those of `--deliver`, by real directory
     postponed: Mapping[bytes, Patterns] = field(default_factory=dict)  # likewise, the files that wait for the output
     put: Mapping[bytes, int] = field(default_factory=dict)  # as in `Snapshot`
     whole: Collection[int] = ()  # the output's entries that are never written by appending
     status: JobStatus | None = None  # the job's, for the marks in the directory's receipts
     earlier_legs: Sequence[JobId] = ()  # if the job's inputs are of a release that did not list them
+
+    @property
+    def is_written_directory(self) -> bool:
+        return self.places.kind is Kind.FOLDER
 
 
 async def write_job(
@@ -113,7 +115,8 @@ async def write_job(
     owner: Owner = Owner.UNKNOWN,
     part: Part = Part(),
 ) -> list[Path]:
-    """Writes the job's files, and returns the new names of the user's files that were in the way.
+    """Writes the job's files to that directory and to `part.places`, and returns the new names of the user's files that
+    were in the way.
 
     `job` identifies the job, and all that go on from its checkpoints. `version` identifies this snapshot, with the
     patterns that chose the files.
@@ -121,46 +124,143 @@ async def write_job(
     root = os.path.realpath(os.fsencode(directory))
     with naming(root):
         os.makedirs(root, exist_ok=True)
-    earlier = frozenset([*map(str, inputs.had), *part.earlier_legs])
-    parent = part.status.branched_from if part.status else ""
-    descent = Descent(job, fetch.rerun_of.get(job, ()), fetch.deployment, earlier, parent, fetch.identities)
-    is_own_place = part.is_written_directory or bool(inputs.paths and inputs.paths.directory == root)
-    async with taking_turns(root):
-        arrival, with_lost_lines = None, set[bytes]()
-        if part.status and is_own_place:
-            arrival = await asyncio.to_thread(Arrival, root, fetch.deployment, part.status, inputs.had)
-            with_lost_lines = await asyncio.to_thread(arrival.files_with_lost_lines, fetch.ends_at)
-        lacked = await asyncio.to_thread(lacked_by, root, fetch.deployment, inputs.had) if fetch.replays else set()
-        replayed = (id for id in inputs.had if not (arrival and id in lacked) or fetch.chain.is_replayed(str(id)))
-        applied = dict.fromkeys(replayed if fetch.replays else fetch.chain.had.get(root, ()), Had.ALL)
+    at = functools.partial(_Destination, fetch, job, inputs, output)
 
-        def had_in(folder: bytes) -> Mapping[int, Had]:
-            return ChainMap(applied, arrival.had_in(folder)) if arrival else applied
+    def part_for(kind: Kind) -> Part:
+        is_interim = bool(part.status and part.status.state not in ENDED)
+        return replace(part, places=replace(part.places, kind=kind), is_interim=is_interim)
 
-        viewing = functools.partial(
-            View,
-            inputs,
-            destination=root,
-            patterns=fetch.patterns,
-            is_written_directory=part.is_written_directory,
-            had_in=had_in if is_own_place else None,
-            datasets=fetch.datasets,
-            still_had_by=arrival.undone_but_for if arrival else None,
-            whole=part.whole,
+    named, files = at(root, part, version, owner), None
+    if inputs.paths and part.places.files:
+        files = at(inputs.paths.directory, part_for(Kind.FILES))
+    due = [*filter(None, [files]), named, *(at(top, part_for(Kind.FOLDER)) for top in part.places.folders)]
+    contents, set_aside = Contents([*filter(None, [inputs_reader]), reader]), list[Path]()
+    while due:  # two that share a record, as when the job is fetched to its own folder of `--writes`, take turns
+        now = list({each.root: each for each in reversed(due)}.values())[::-1]
+        set_aside += await _write_together(fetch, reader, contents, now, files)
+        due = [each for each in due if each not in now]
+    return set_aside
+
+
+async def _write_together(
+    fetch: Fetch, reader: Reader, contents: Contents, places: Sequence["_Destination"], files: "_Destination | None"
+) -> list[Path]:
+    """No place changes until all have their data, and a refusal or a new plan for one is one for all."""
+    async with contextlib.AsyncExitStack() as locks:
+        for root in sorted(each.root for each in places):
+            await locks.enter_async_context(taking_turns(root))
+        for each in places:
+            await asyncio.to_thread(each.begin)
+        set_aside = list[Path]()
+        for attempt in range(1, _ATTEMPTS + 1):
+            attempts = list[Attempt]()
+            try:
+                for each in sorted(places, key=lambda each: each is not files):
+                    if files and each.part.places.kind is Kind.NAMED:  # it gets the files that may not be written
+                        each.part = replace(each.part, places=replace(each.part.places, files=files.writable))
+                    attempts.append(await each.plan(contents))
+                await _carry_out(fetch, reader, attempts)
+                break
+            except LinesDue as refusal:
+                for arrival in filter(None, (each.arrival for each in places)):
+                    await asyncio.to_thread(arrival.note_asked_for, refusal.jobs)
+                raise
+            except Refusal as refusal:
+                if refusal.code != "changed_meanwhile" or attempt == _ATTEMPTS:
+                    raise
+            finally:
+                set_aside += (path for each in attempts for path in each.commit.set_aside)
+        for each in places:
+            await asyncio.to_thread(each.end)
+        return set_aside
+
+
+async def _carry_out(fetch: Fetch, reader: Reader, attempts: Sequence[Attempt]) -> None:
+    transfer = Transfer(reader, fetch.copies, fetch.advance)
+    steps = [step for each in attempts for step in each.plan.files]
+    fetch.total_bytes += sum(extent.length for step in steps for extent in step.needed)
+    try:
+        for each in attempts:
+            each.offer_old_files(fetch.copies)
+            await asyncio.to_thread(each.prepare)
+        await transfer.fill(steps)
+        await uninterrupted(asyncio.to_thread(commit_together, attempts))
+        for each in attempts:
+            each.offer_new_files(fetch.copies)
+        fetch.written_files += len(steps)
+        fetch.present_files += sum(len(each.plan.present) for each in attempts)
+    except Refusal:  # such as a full disk. Other errors keep the drafts, so that a retry can reuse them
+        for each in attempts:
+            each.remove_drafts()
+        raise
+    finally:
+        transfer.done.set()
+        for each in attempts:
+            close_opened(each.planner.record)
+
+
+class _Destination:
+    """One of the places that a job's files go to. Its methods are called in their order, under its lock."""
+
+    def __init__(
+        self,
+        fetch: Fetch,
+        job: str,
+        inputs: Tree,
+        output: Tree,
+        root: bytes,
+        part: Part,
+        version: str = "",
+        owner: Owner = Owner.UNKNOWN,
+    ) -> None:
+        self.root, self.part = root, part
+        self._fetch, self._inputs, self._output, self._version, self._owner = fetch, inputs, output, version, owner
+        earlier = frozenset([*map(str, inputs.had), *part.earlier_legs])
+        parent = part.status.branched_from if part.status else ""
+        self._descent = Descent(job, fetch.rerun_of.get(job, ()), fetch.deployment, earlier, parent, fetch.identities)
+        self._is_own = part.is_written_directory or bool(inputs.paths and inputs.paths.directory == root)
+        self.arrival: Arrival | None = None
+        self.writable: list[bytes] = []  # of the files of `--writes`, by the last plan
+        self._with_lost_lines, self._applied = set[bytes](), dict[int, Had]()
+        self._edited, self._diverged, self._replaced = set[bytes](), set[bytes](), set[bytes]()
+
+    def begin(self) -> None:
+        fetch, had = self._fetch, self._inputs.had
+        if self.part.status and self._is_own:
+            self.arrival = Arrival(self.root, fetch.deployment, self.part.status, had)
+            self._with_lost_lines = self.arrival.files_with_lost_lines(fetch.ends_at)
+        lacked = lacked_by(self.root, fetch.deployment, had) if fetch.replays else set()
+        replayed = (id for id in had if not (self.arrival and id in lacked) or fetch.chain.is_replayed(str(id)))
+        self._applied = dict.fromkeys(replayed if fetch.replays else fetch.chain.had.get(self.root, ()), Had.ALL)
+
+    def _had_in(self, folder: bytes) -> Mapping[int, Had]:
+        return ChainMap(self._applied, self.arrival.had_in(folder)) if self.arrival else self._applied
+
+    def _view_of(self, tree: Tree) -> View:
+        return View(
+            self._inputs,
+            tree,
+            destination=self.root,
+            patterns=self._fetch.patterns,
+            places=self.part.places,
+            had_in=self._had_in if self._is_own else None,
+            datasets=self._fetch.datasets,
+            still_had_by=self.arrival.undone_but_for if self.arrival else None,
+            whole=self.part.whole,
         )
-        attempts, contents = 0, Contents([*filter(None, [inputs_reader]), reader])
-        edited, diverged, replaced = set[bytes](), set[bytes](), set[bytes]()
+
+    async def plan(self, contents: Contents) -> Attempt:
+        fetch, part, descent, arrival = self._fetch, self.part, self._descent, self.arrival
         while True:
-            await contents.settle(record := await asyncio.to_thread(load_record, root))
+            await contents.settle(record := await asyncio.to_thread(load_record, self.root))
             close_opened(record)
-            if not part.is_written_directory:
-                record.owner = owner
-            view = await asyncio.to_thread(viewing, output)
-            changes_copy = fetch.mirrors and fetch.chain.is_copy and not is_own_place
-            start = await asyncio.to_thread(viewing, inputs) if changes_copy else None
-            planning = functools.partial(
-                _plan, fetch, descent, part, view, start, record, edited, diverged, replaced, arrival
-            )
+            if part.places.kind is Kind.NAMED:
+                record.owner = self._owner
+            view = await asyncio.to_thread(self._view_of, self._output)
+            changes_copy = fetch.mirrors and fetch.chain.is_copy and not self._is_own
+            start = await asyncio.to_thread(self._view_of, self._inputs) if changes_copy else None
+            learnt = self._edited, self._diverged, self._replaced
+            planning = functools.partial(_plan, fetch, descent, part, view, start, record, *learnt, arrival)
             planner, plan = await asyncio.to_thread(planning)
             if await following.recognise_dropped(planner, plan, contents):
                 planner, plan = await asyncio.to_thread(planning)
@@ -168,30 +268,35 @@ async def write_job(
                 planner, plan = await asyncio.to_thread(planning)
             if not await _is_borne_out(planner, plan, contents):
                 continue
-            planner.with_lost_lines = with_lost_lines
+            planner.with_lost_lines = self._with_lost_lines
             await refuse_to_drop_lines(planner, plan, contents, view.gaps, fetch.on_conflict)
-            if chosen := await settle_conflicts(planner, plan, contents, fetch.on_conflict):
-                replaced.update(chosen)
-                continue
-            planner.spent = await find_spent(planner, plan, contents)
-            if fetch.datasets:
-                await asyncio.to_thread(refuse_to_move, fetch.datasets, plan, root)
-            try:
-                before_commit = functools.partial(_note_lines, part, view, planner, plan, arrival)
-                set_aside = await _attempt(fetch, reader, planner, plan, version, before_commit)
-            except Refusal as refusal:
-                if refusal.code != "changed_meanwhile" or (attempts := attempts + 1) == _ATTEMPTS:
-                    raise
-            else:
-                fetch.notes += _notes_on_links(view, planner, plan) if planner.updates else []
-                fetch.notes += [
-                    f"{os.fsdecode(real)} was left alone: it is newer than the one that the job got from another job"
-                    for real in plan.outdated
-                ]
-                if planner.updates and not (fetch.patterns or part.is_interim):
-                    fetch.missed += planner.linked_from_elsewhere(view.unkept)
-                await asyncio.to_thread(_note_arrival, fetch, part, inputs, planner, plan, arrival)
-                return set_aside
+            if not (chosen := await settle_conflicts(planner, plan, contents, fetch.on_conflict)):
+                break
+            self._replaced.update(chosen)
+        planner.spent = await find_spent(planner, plan, contents)
+        if fetch.datasets:
+            await asyncio.to_thread(refuse_to_move, fetch.datasets, plan, self.root)
+        self.writable = sorted(view.written_in_place)
+        self._view, self._planner, self._plan = view, planner, plan
+        order = order_of(self._inputs, self._output, planner, plan, view.in_job) if fetch.replays else None
+        before_commit = functools.partial(_note_lines, part, view, planner, plan, arrival)
+        return Attempt(planner, plan, order, self._version, fetch.may_go_on, before_commit)
+
+    def end(self) -> None:
+        fetch, view, planner, plan = self._fetch, self._view, self._planner, self._plan
+        fetch.notes += _notes_on_links(view, planner, plan) if planner.updates else []
+        fetch.notes += [
+            f"{os.fsdecode(real)} was left alone: it is newer than the one that the job got from another job"
+            for real in plan.outdated
+        ]
+        if not self.part.is_interim:
+            unreached = {path: real for path, real in view.unreached.items() if real in planner.wanted}
+            fetch.unreached |= {Path(os.fsdecode(path)): Path(os.fsdecode(real)) for path, real in unreached.items()}
+            fetch.notes += _notes_on_unreached(view, unreached, self.part.places.kept_out)
+        if planner.updates and not (fetch.patterns or self.part.is_interim):
+            fetch.missed += planner.linked_from_elsewhere(view.unkept)
+        if self.part.places.kind is not Kind.FILES:
+            _note_arrival(fetch, self.part, self._inputs, planner, plan, self.arrival)
 
 
 def _note_lines(part: Part, view: View, planner: Planner, plan: Plan, arrival: Arrival | None) -> None:
@@ -276,7 +381,7 @@ def _plan(
     if fetch.replays and arrival and arrival.is_repeat:  # it has run again after a restore
         own = {real: each for real, each in written_by_runs(root).items() if each.job == job}
         record.written = own | record.written
-    updates, mirrors = fetch.mirrors or view.is_submitted_directory, fetch.mirrors or part.is_written_directory
+    updates, mirrors = fetch.mirrors or view.is_submitted_directory, fetch.mirrors or part.places.kind is not Kind.NAMED
 
     def planned(sent: Items, wanted: Items) -> tuple[Planner, Plan]:
         planner = Planner(root, wanted, sent, record, descent, updates, mirrors, edited, diverged)
@@ -305,6 +410,10 @@ def _plan(
             replaced = replaced | following.begun_by_chain(fetch.chain, record, descent, wanted.keys() - sent.keys())
         has_their_files = view.is_submitted_directory or bool(part.status and part.status.alias)
         outdated = following.outdated(record, descent if has_their_files else Descent(job), sent, wanted)
+        if part.places.kind is Kind.FILES:  # the record's other paths are the submitted directory's
+            outdated = {real: item for real, item in outdated.items() if real in part.places.files}
+        if fetch.replays and arrival and arrival.has_had_files:
+            sent, wanted = _only_removals(sent, wanted) if arrival.lacks_removals else ({}, {})
         if fetch.patterns:
             left_out = wanted.keys() - (wanted := narrowed(sent, wanted, record, fetch.patterns)).keys()
             if mirrors:  # what is not chosen is not removed either
@@ -326,6 +435,13 @@ def _plan(
         return planner, plan
     except OSError as error:
         raise Refusal(f"cannot write {os.fsdecode(error.filename or root)}: {error.strerror}") from None
+
+
+def _only_removals(sent: Items, wanted: Items) -> tuple[Items, Items]:
+    """Of a job whose files a fetch has brought. Whatever has been done to those since then holds."""
+    folders = {real: item for real, item in wanted.items() if isinstance(item.entry, Directory)}
+    kept = {real: item for real, item in sent.items() if real in folders and isinstance(item.entry, Directory)}
+    return {real: item for real, item in sent.items() if real in kept or real not in wanted}, kept
 
 
 def _superseded(record: Record, descent: Descent, follower: int, paths: set[bytes]) -> set[bytes]:
@@ -357,99 +473,26 @@ def _notes_on_links(view: View, planner: Planner, plan: Plan) -> list[str]:
     ]
 
 
+def _notes_on_unreached(view: View, unreached: Mapping[bytes, bytes], kept_out: Collection[bytes]) -> list[str]:
+    """One for each target. Of a folder, it names the first files."""
+    notes = []
+    for target, group in itertools.groupby(sorted(unreached), view.target_of):
+        paths = list(group)
+        why = "is missing here, has changed, or is not this job's alone"
+        if any(is_within(paths[0], top) for top in kept_out):
+            why = "only moves forwards, and a later job has gone on from this one"
+        places = [os.fsdecode(unreached[path]) for path in paths[:_MOST_NAMED]]
+        places += [f"and {len(paths) - _MOST_NAMED:,} more"] * (len(paths) > _MOST_NAMED)
+        notes.append(
+            f"{os.fsdecode(target or paths[0])} was left alone, since it {why}. What the job wrote there is in"
+            f" {', '.join(places)}"
+        )
+    return notes
+
+
 def _fetched_beside(root: bytes, view: View) -> list[bytes]:
     """Inputs that earlier fetches wrote into the same folder of results, as for other members."""
     parent = os.path.dirname(root)
     if not parent.startswith(view.directory + b"/"):
         return []
     return [path for path in view.before if path.rpartition(b"/")[0] == parent and has_record(path)]
-
-
-async def _attempt(
-    fetch: Fetch, reader: Reader, planner: Planner, plan: Plan, version: str, before_commit: Callable[[], None]
-) -> list[Path]:
-    commit, record = Commit(planner, plan), planner.record
-    transfer = Transfer(reader, fetch.copies, fetch.advance)
-    fetch.total_bytes += sum(extent.length for step in plan.files for extent in step.needed)
-    for file in (*plan.present, *(step.old for step in plan.files if step.old)):
-        if status := plan.found[file.path]:
-            fetch.copies.add(file, file.path, mtime_of(status))
-
-    def prepare() -> None:
-        left = record.draft_directories
-        record.draft_directories, record.whole = sorted({*left, *commit.draft_directories}), ""
-        has_intentions = commit.folders.intend() or record.draft_directories
-        if planner.is_interim:  # without the record, the output would take these changes for the user's
-            record.removed.update((real, planner.job) for real in plan.removals if real not in planner.outdated)
-            with naming(bytes(state_folder())):
-                write_state(record.directory, "", record)
-        elif has_intentions:
-            save_record(record)
-        commit.prepare()
-        directories = {real for real, item in planner.wanted.items() if isinstance(item.entry, Directory)}
-        commit.remove_drafts({planner.root, *left, *(() if fetch.mirrors else directories)}, keep_own=True)
-
-    def finish() -> None:
-        _save_intentions(planner, plan)
-        before_commit()
-        commit.run()
-        record.being_written, record.being_rewritten, record.being_changed, record.draft_directories = {}, {}, [], []
-        record.whole = version if _is_all_recorded(planner) and not planner.is_interim else ""
-        is_only_this_jobs = {each.job for each in record.written.values()}.union(record.removed.values()) <= {
-            planner.job
-        }
-        may_go_on = fetch.may_go_on or planner.is_interim
-        if fetch.mirrors and is_only_this_jobs and not (may_go_on or record.appended or record.being_appended):
-            # A later fetch of this job finds the files equal. To other jobs they are now the user's.
-            retire_record(record)
-        else:
-            save_record(record)
-
-    try:
-        await asyncio.to_thread(prepare)
-        await transfer.fill(plan)
-        await uninterrupted(asyncio.to_thread(finish))
-        fetch.written_files += len(plan.files)
-        fetch.present_files += len(plan.present)
-        for step in plan.files:
-            if not step.is_nameless and not (written := record.written[step.names[0]]).is_merged:
-                fetch.copies.add(step.file, step.names[0], written.mtime_ns)
-    except Refusal:  # such as a full disk. Other errors keep the drafts, so that a retry can reuse them
-        commit.remove_drafts(commit.draft_directories | set(record.draft_directories), keep_own=False)
-        raise
-    finally:
-        transfer.done.set()
-        close_opened(record)
-    return commit.set_aside
-
-
-def _is_all_recorded(planner: Planner) -> bool:
-    """Whether a repeated fetch can tell from the record alone that it has nothing to do.
-
-    It cannot if there is an absolute link, whose target must be checked each time.
-    """
-    record = planner.record
-    for real, item in planner.wanted.items():
-        if isinstance(item.entry, Symlink) and item.entry.target.startswith(b"/"):
-            return False
-        if real not in (record.directories if isinstance(item.entry, Directory) else record.written):
-            return False
-    return not planner.updates
-
-
-def _save_intentions(planner: Planner, plan: Plan) -> None:
-    """Records what the commit will write, so that if it is killed the next fetch does not take that for user edits."""
-    record, job = planner.record, planner.job
-    record.being_written = {link.path: planner.written_link(link) for link in plan.links}
-    for step in plan.files:
-        for name in step.names + step.also:
-            looks_done = (status := plan.found[name]) and is_as(step.file, step.file.mtime_ns, status, name)
-            (record.being_rewritten if looks_done else record.being_written)[name] = step.written(name, planner.descent)
-    record.being_changed = [
-        Changing(msgspec.structs.replace(step.old, path=name), step.file, job, step.origin, step.way is Way.APPEND)
-        for step in plan.files
-        if step.way is not Way.NEW and step.old
-        for name in planner.names_of(step.old.path)
-    ]
-    if record.being_written or record.being_rewritten:
-        save_record(record)

@@ -10,7 +10,7 @@ from towline.store.times import both_times, mtime_of
 from towline.store.tree import Directory
 
 _MODE_BITS = 0o3777
-_WHILE_FILLED = 0o700
+WHILE_FILLED = 0o700
 
 
 class Folders:
@@ -25,10 +25,10 @@ class Folders:
         missing = [real for real in wanted if not planner.is_directory(real)]
         record.directories.update(missing)
         record.interim_directories.update(missing if planner.is_interim else ())
-        record.modes.update((real, ModeSet(planner.job, -1, _WHILE_FILLED)) for real in missing)
+        record.modes.update((real, ModeSet(planner.job, -1, WHILE_FILLED)) for real in missing)
         emptied = {os.path.dirname(real) for real in self._plan.removals}
         present = [real for real in (*wanted, *sorted(emptied)) if real in found and planner.is_directory(real)]
-        for real in [planner.root] * (planner.root in record.modes) + present:
+        for real in [planner.root] * (planner.root in record.modes and planner.root not in missing) + present:
             if not os.access(real, os.R_OK | os.W_OK | os.X_OK):
                 record.opened[real] = stat.S_IMODE(os.lstat(real).st_mode)
         return bool(missing or record.opened)
@@ -40,12 +40,12 @@ class Folders:
 
     def make(self, real: bytes) -> None:
         self._record.written.pop(real, None)
-        os.mkdir(real, _WHILE_FILLED)
+        os.mkdir(real, WHILE_FILLED)
         self._made.add(real)
 
     def finish(self) -> None:
         for directory in reversed(self._plan.directories):
-            with contextlib.suppress(PermissionError):  # another user's, in a shared project
+            with contextlib.suppress(PermissionError, FileNotFoundError):  # another user's, or a driver has removed it
                 self._finish(directory)
         close_opened(self._record)
         if modes := self._planner.root_modes:

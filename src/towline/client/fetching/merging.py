@@ -8,7 +8,7 @@ killed fetch, or a run from before a restore, may have added the same lines.
 
 import os
 import stat
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Literal
 
 from msgspec.structs import replace
@@ -26,6 +26,12 @@ OnConflict = Literal["ask", "append", "replace"]
 _MOST_NAMED = 5
 _KILLED = "has grown since a killed fetch began to add them (take out any that it has before you give --append)"
 _RESTORED = "may have them already, from a run that was lost when the deployment was restored"
+
+
+class LinesDue(Refusal):
+    def __init__(self, text: str, jobs: Sequence[int]) -> None:
+        super().__init__(text, "conflict")
+        self.jobs = jobs  # which the user is told to fetch first
 
 
 async def settle_conflicts(planner: Planner, plan: Plan, contents: Contents, choice: OnConflict) -> list[bytes]:
@@ -57,12 +63,12 @@ async def refuse_to_drop_lines(
     for real in (real for step in plan.files if step.way is not Way.APPEND for real in gaps.keys() & step.names):
         status, only_appends = plan.found[real], real in planner.wanted and planner.wanted[real].was_only_appended_to
         if only_appends and status and await _has_others_lines(planner, contents, real, status, gaps[real]):
-            raise Refusal(
+            raise LinesDue(
                 f"nothing of job {planner.job.partition(' ')[0]} was written, since {os.fsdecode(real)} has lines that"
                 f" its version lacks, and those of job {', '.join(map(str, sorted(gaps[real].jobs)))} must come first."
-                " Fetch the earlier jobs in their order, or give --replace to take its version and keep yours as"
-                " NAME.yours. To leave the file as it is, give --exclude NAME",
-                "conflict",
+                " Fetch the earlier jobs in their order, each with --no-chain, or give --replace to take its version"
+                " and keep yours as NAME.yours. To leave the file as it is, give --exclude NAME",
+                gaps[real].jobs,
             )
 
 

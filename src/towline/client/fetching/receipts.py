@@ -86,6 +86,7 @@ class _Marks(msgspec.Struct):
     with_lost_lines: set[bytes] = set()  # the files to which those, or jobs after them, may have added in the lost run
     removed: dict[int, set[bytes]] = {}  # by ended job: the paths that its fetch has removed
     overwritten: set[bytes] = set()  # the paths that fetches have written whole while some job was undone
+    asked_for: set[int] = set()  # the jobs that a refusal has told the user to fetch first, until they have come
 
     def had(self, job: int) -> Had:
         return self.jobs[job].had if job in self.jobs else Had.NOTHING if job >= self.since else Had.UNKNOWN
@@ -107,6 +108,7 @@ class _Marks(msgspec.Struct):
         self.jobs = {job: mark for job, mark in self.jobs.items() if job not in jobs}
         self.carried = {real: left for real, ids in self.carried.items() if (left := ids - jobs)}
         self.ran_again -= jobs
+        self.asked_for -= jobs
         self.removed = {job: paths for job, paths in self.removed.items() if job not in jobs}
         self.from_checkpoints = {real: each for real, each in self.from_checkpoints.items() if each[0] not in jobs}
 
@@ -230,6 +232,23 @@ def received_by(
     )
 
 
+class Standing:
+    """What a place has had of one job, and of others."""
+
+    def __init__(self, directory: bytes, deployment: str, job: JobStatus) -> None:
+        marks = _with_marks_above(_marks_in(directory, deployment, [job]), directory, deployment, [job])
+        own = marks.jobs.get(id := int(job.id))
+        self.marked = {str(each) for each in marks.jobs}  # the jobs of which it has had anything
+        keys = _load(directory).jobs if os.path.exists(state_file(directory, _SUFFIX)) else {}
+        self.known = self.marked.union(key.removeprefix(deployment) for key in keys)  # also those submitted for it
+        self.is_asked_for = id in marks.asked_for
+        self.is_in_part = bool(own and own.had is Had.UNKNOWN and not own.before_undo)
+        has_later = any(each > id and mark.submitted_by_at > job.submitted_at for each, mark in marks.jobs.items())
+        self.has_moved_on = has_later and bool(own and max(own.had, own.before_undo) >= Had.ALL_BUT_REMOVALS)
+        if own and (id in marks.ran_again or own.has_ended_again(job.ended_at or 0.0)):
+            self.has_moved_on = False  # what it has had was a run that a restore has undone
+
+
 def lacked_by(directory: bytes, deployment: str, jobs: Collection[int]) -> set[int]:
     """Those of the jobs that the marks speak for, and that have not come whole."""
     if not jobs:
@@ -334,6 +353,10 @@ class Arrival:
         self._overwritten = marks.overwritten
         self.is_repeat = marks.had(int(job.id)) >= Had.ALL_BUT_REMOVALS
         self.was_undone = self._undone.get(int(job.id), Had.NOTHING) >= Had.ALL_BUT_REMOVALS  # after all had come
+        own = marks.jobs.get(int(job.id))
+        is_other_run = int(job.id) in marks.ran_again or bool(own and own.has_ended_again(job.ended_at or 0.0))
+        self.has_had_files = self.is_repeat and not is_other_run
+        self.lacks_removals = marks.had(int(job.id)) < Had.ALL
         self.came_with = marks.follower_that_brought(job) if self.is_repeat else 0
         self.carried = {real for real, ids in marks.carried.items() if int(job.id) in ids}
 
@@ -385,6 +408,10 @@ class Arrival:
             for real, ids in carried.items():
                 marks.carried.setdefault(real, set()).update(ids)
 
+    def note_asked_for(self, jobs: Iterable[int]) -> None:
+        with self._changing() as (_, marks):
+            marks.asked_for.update(jobs)
+
     def note_checkpoint(self, entries: Mapping[bytes, Directory | File | Symlink | None]) -> None:
         """Call it before these are written or removed. The job may undo that, and its output would not show it."""
         with self._changing() as (_, marks):
@@ -428,6 +455,7 @@ class Arrival:
         """`output` has the paths that the job has left."""
         with self._changing() as (_, marks):
             self._mark(marks, ids := {*self._earlier, int(self._job.id)}, had)
+            marks.asked_for -= ids
             for real, (job, entry) in list(marks.from_checkpoints.items()):
                 is_made = entry is not None
                 if job in ids and ((real in output) == is_made or os.path.lexists(real) != is_made):

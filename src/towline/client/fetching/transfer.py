@@ -6,10 +6,10 @@ import errno
 import os
 import stat
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 
-from towline.client.fetching.plan import FileStep, Plan, Way
+from towline.client.fetching.plan import FileStep, Way
 from towline.host.tasks import for_each
 from towline.protocol.base import Digest, Refusal
 from towline.store.api import Reader, digest_of
@@ -132,9 +132,9 @@ class Transfer:
         self._reader, self._copies, self._advance = reader, copies, advance
         self.done = asyncio.Event()  # for the caller to set, once the files are in place or have failed
 
-    async def fill(self, plan: Plan) -> None:
-        uses = await asyncio.to_thread(lambda: [(step, extent) for step in plan.files for extent in _start(step)])
-        self._advance(sum(e.length for step in plan.files for e in step.needed) - sum(e.length for _, e in uses))
+    async def fill(self, steps: Sequence[FileStep]) -> None:
+        uses = await asyncio.to_thread(lambda: [(step, extent) for step in steps for extent in _start(step)])
+        self._advance(sum(e.length for step in steps for e in step.needed) - sum(e.length for _, e in uses))
         own, copied, awaited = [], [], set()
         for use in uses:
             piece = _piece_of(use[1])

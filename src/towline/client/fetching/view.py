@@ -19,6 +19,7 @@ import msgspec
 
 from towline.chains.tree_history import look_of
 from towline.client.fetching.inherited import Gap, appenders, gap_in, has_had_other_try, lack_at
+from towline.client.fetching.places import NO_PLACES, Kind, Places
 from towline.client.fetching.receipts import Had
 from towline.client.fetching.record import Descent, Record, is_as
 from towline.store.tree import (
@@ -56,10 +57,11 @@ class Item:
     was_only_appended_to: bool = False
     source: Source = Source.OWN
     keeps_inputs_bytes: bool = False  # by the job's own record, it is an input that has at most been appended to
+    placed_ns: int = 0  # as in `Tree`
 
     def at(self, path: bytes) -> "Item":
         entry = msgspec.structs.replace(self.entry, path=path)
-        return Item(entry, self.inode, self.was_only_appended_to, keeps_inputs_bytes=self.keeps_inputs_bytes)
+        return Item(entry, self.inode, self.was_only_appended_to, Source.OWN, self.keeps_inputs_bytes, self.placed_ns)
 
     def has_bytes_of(self, other: "Item") -> bool:
         """For two versions of one input file. A delivery gives a file other extents, so those do not always tell."""
@@ -96,9 +98,10 @@ def items_of(tree: Tree, directory: bytes, inputs: Items | None = None, whole: C
         return path if path.startswith(b"/") else directory + b"/" + path
 
     for index, entry in enumerate(tree.entries):
-        path = absolute(entry.path)
+        path, placed_ns = absolute(entry.path), tree.placed_ns[index] if tree.placed_ns else 0
         if isinstance(entry, HardLink):
             items[path] = items[absolute(entry.target)].at(path)
+            items[path].placed_ns = placed_ns
             continue
         inode = index
         if inputs is not None and tree.origins:
@@ -111,28 +114,13 @@ def items_of(tree: Tree, directory: bytes, inputs: Items | None = None, whole: C
         has_grown = bool(tree.origins) and isinstance(entry, File) and index not in rewritten
         is_input = inputs is not None and inode >= 0
         items[path] = Item(
-            entry, inode, has_grown and index not in whole, keeps_inputs_bytes=has_grown and is_input
+            entry,
+            inode,
+            has_grown and index not in whole,
+            keeps_inputs_bytes=has_grown and is_input,
+            placed_ns=placed_ns,
         ).at(path)
     return items
-
-
-def written_directories(paths: SubmitterPaths, destination: bytes) -> list[bytes]:
-    """Those of `--writes` that need an update of their own, when the job's directory is written to `destination`."""
-    here = (top for top in paths.written if os.path.isdir(top) and os.path.realpath(top) == top)
-    return [top for top in here if not (destination == paths.directory and is_within(top, destination))]
-
-
-def make_new_written_directories(paths: SubmitterPaths, inputs: Tree, output: Tree) -> None:
-    """Those of `--writes` that the job or its earlier legs have made, and this machine does not have yet."""
-    lacking = {top for top in paths.written if not os.path.lexists(top) and os.path.realpath(top) == top}
-    for entry in (each for each in inputs.entries if lacking and each.path not in inputs.history):
-        lacking.discard(
-            entry.path
-        )  # it was there at the submission, so this is another machine, or it has been removed
-    for entry in (each for each in output.entries if lacking and isinstance(each, Directory)):
-        if entry.path in lacking and os.access(os.path.dirname(entry.path), os.W_OK):
-            with contextlib.suppress(FileExistsError):
-                os.mkdir(entry.path, entry.mode & 0o777 | 0o700)
 
 
 class View:
@@ -142,7 +130,7 @@ class View:
         output: Tree,
         destination: bytes,
         patterns: Patterns | None = None,
-        is_written_directory: bool = False,
+        places: Places = NO_PLACES,
         had_in: Callable[[bytes], Mapping[int, Had]] | None = None,
         datasets: Collection[str] = (),
         whole: Collection[int] = (),
@@ -150,6 +138,7 @@ class View:
     ) -> None:
         """For an update, `had_in` says what a folder has had of the jobs whose changes the inputs hold.
 
+        `places` are the job's other places, or the one that this view is of.
         `datasets` are the directories of the sites' copies. `whole` is as for `items_of`, of the output.
         `still_had_by` says what one file has kept of the jobs that an older one's fetch has undone.
         """
@@ -157,7 +146,8 @@ class View:
         self.directory = paths.directory if paths else destination
         self.is_submitted_directory = paths is not None and paths.directory == destination
         self.root_modes = (paths.mode, output.paths.mode) if paths and output.paths else None
-        self._destination, self._paths = destination, paths
+        self._destination, self._paths, self._kind = destination, paths, places.kind
+        self._new_top: Item | None = None  # a folder of `--writes` that the job or its earlier legs have made
         self._targets, self._datasets = set(paths.targets if paths else ()), set(map(os.fsencode, datasets))
         self.before = items_of(inputs, self.directory)
         self.after = self.before if output is inputs else items_of(output, self.directory, self.before, whole)
@@ -172,18 +162,25 @@ class View:
         self._earlier_put: dict[bytes, int] = {}  # like `Snapshot.put`, for the jobs that this one follows
         if had_in and inputs.history:
             self._take_back(inputs, had_in)
-        if paths and paths.written:
-            self._part_written_directories(paths, is_written_directory)
+        self._kept_out = {*places.kept_out, *(paths.shared_targets if paths else ())}
+        if paths and places.kind is Kind.FILES:
+            self._keep_only(places.files)
+        elif paths and (places.folders or places.files):
+            self._part_from(paths, places)
         self.nameless = [
             Item(each.file, each.origin, not each.is_rewritten)
             for each in output.nameless
             if each.origin not in self._supplied
         ]
         self.unkept = set(output.unkept) - self._supplied - {each.origin for each in output.nameless}
+        if places.kind is Kind.FILES:
+            self.nameless, self.unkept = [], set()
         self.has_set_id_input = any(isinstance(each, File) and each.mode & _SET_ID for each in inputs.entries)
         self._patterns = patterns or Patterns()
         self._dropped: set[bytes] = set()  # earlier results
         self.replaced_links: dict[bytes, bytes] = {}  # where the job's version takes a link's place: the link's target
+        self.written_in_place: set[bytes] = set()  # the targets that an update may write
+        self.unreached: dict[bytes, bytes] = {}  # by file outside that is not written in its place: where it goes
         self._children: dict[bytes, list[bytes]] = defaultdict(list)
         for path in self.after if self._targets else ():
             self._children[path.rpartition(b"/")[0]].append(path)
@@ -227,16 +224,28 @@ class View:
                 before[path] = Item(lack.version or Directory(path), NO_INODE).at(path)
         self.before = dict(sorted(before.items()))
 
-    def _part_written_directories(self, paths: SubmitterPaths, is_one_of_them: bool) -> None:
-        """Each directory of `--writes` is updated by itself, as if it had been submitted. Links into it stay links."""
-        tops = [self._destination] if is_one_of_them else written_directories(paths, self._destination)
+    def _keep_only(self, files: Collection[bytes]) -> None:
+        self._targets, self.root_modes = set(files), None
+        self.before, self.after = (
+            {path: items[path] for path in sorted(files) if path in items} for items in (self.before, self.after)
+        )
+
+    def _part_from(self, paths: SubmitterPaths, places: Places) -> None:
+        """Each folder of `--writes` is updated by itself, as if it had been submitted. Links into it stay links."""
+        is_one_of_them = places.kind is Kind.FOLDER
+        tops, files = [self._destination] if is_one_of_them else places.folders, set(places.files)
+        if is_one_of_them and (own := self.after.get(self._destination)) and isinstance(own.entry, Directory):
+            is_new = self._destination not in self.before or not os.path.lexists(self._destination)
+            self._new_top = own.at(self._destination) if is_new else None
 
         def is_written(path: bytes) -> bool:
             holders = (top for top in tops if path.startswith(top + b"/"))
             return any(is_within(top, paths.directory) or not is_within(path, paths.directory) for top in holders)
 
         def is_shown(path: bytes) -> bool:
-            return is_written(path) if is_one_of_them else self._is_inside(path) or not is_written(path)
+            return (
+                is_written(path) if is_one_of_them else self._is_inside(path) or not (path in files or is_written(path))
+            )
 
         self.before = {path: item for path, item in self.before.items() if is_shown(path)}
         self.after = {path: item for path, item in self.after.items() if is_shown(path)}
@@ -252,10 +261,10 @@ class View:
 
         `put` is as in `Snapshot`.
         """
-        writable = {target for target in self._targets if self._may_write(target, record, descent)}
+        writable = self.written_in_place = {each for each in self._targets if self._may_write(each, record, descent)}
         sent, wanted = (
             {self._moved(path): item.at(self._moved(path)) for path, item in items.items() if self._is_inside(path)}
-            | {path: item.at(path) for path, item in items.items() if self._target_of(path) in writable}
+            | {path: item.at(path) for path, item in items.items() if self.target_of(path) in writable}
             for items in (self.before, self.after)
         )
         # A file that was filled in from a template or taken from another job is not the file here, so never append.
@@ -274,10 +283,12 @@ class View:
                 laid.source = Source.PUT
             elif not isinstance(laid.entry, Directory):  # the job's version does not descend from the submitted one
                 sent.pop(real, None)
-        unwritable = (path for path in self._outside() if self._target_of(path) not in writable)
+        unwritable = (path for path in self._outside() if self.target_of(path) not in writable)
         changed = self._changed([path for path in unwritable if path not in as_put])
-        if changed:
+        if changed and self._kind is not Kind.FILES:
             self._replace_links(wanted, changed, keep_text=True)
+        if self._new_top:
+            wanted = {self._destination: self._new_top} | wanted
         return {path: item for path, item in sent.items() if item.inode not in self._given}, wanted
 
     def _source_of(self, item: Item, sent: Item | None) -> Source:
@@ -334,16 +345,19 @@ class View:
     def _moved(self, path: bytes) -> bytes:
         return self._destination + path[len(self.directory) :]
 
-    def _target_of(self, path: bytes) -> bytes | None:
+    def in_job(self, real: bytes) -> bytes:
+        return self.directory + real[len(self._destination) :] if is_within(real, self._destination) else real
+
+    def target_of(self, path: bytes) -> bytes | None:
         if not self._targets or is_within(path, self.directory):  # a directory of `--writes` may hold that
             return None
         return next((top for top in (path, *parents_of(path)) if top in self._targets), None)
 
     def _outside(self) -> list[bytes]:
-        return [path for path in self.before | self.after if not self._is_inside(path) and self._target_of(path)]
+        return [path for path in self.before | self.after if not self._is_inside(path) and self.target_of(path)]
 
     def _is_as_sent(self, path: bytes) -> bool:
-        return _is_here(self.before.get(path), path)
+        return is_here(self.before.get(path), path)
 
     def _may_write(self, target: bytes, record: Record, descent: Descent) -> bool:
         """Whether a link's target may be written.
@@ -351,9 +365,8 @@ class View:
         If anything but a fetch of this job or of an earlier try or leg has changed it here, only appending is allowed:
         that loses nothing.
         """
-        assert self._paths
         parent, item, written = os.path.dirname(target), self.after.get(target), record.written.get(target)
-        if not self.is_submitted_directory or target in self._paths.shared_targets:
+        if not self.is_submitted_directory or not self._kept_out.isdisjoint((target, *parents_of(target))):
             return False
         if os.path.realpath(parent) != parent or not os.path.isdir(parent):
             return False
@@ -362,7 +375,7 @@ class View:
                 if is_as(written.entry, written.mtime_ns, os.lstat(target), target):
                     return True
         appends = item and item.was_only_appended_to and os.path.isfile(target) and not os.path.islink(target)
-        return bool(appends) or self._is_as_sent(target) or _is_here(item, target)
+        return bool(appends) or self._is_as_sent(target) or is_here(item, target)
 
     def _earlier_results(self, tops: set[bytes]) -> set[bytes]:
         """Those that a link of the job's leads to are not among them."""
@@ -398,7 +411,7 @@ class View:
             fresh += [path for path, end in links.items() if is_within(end, self.directory)]
         fresh += also
         while fresh:
-            changed.update(each for path in fresh for each in (path, *parents_of(path)) if self._target_of(each))
+            changed.update(each for path in fresh for each in (path, *parents_of(path)) if self.target_of(each))
             fresh = [path for path, end in links.items() if end in changed and path not in changed]
         return changed
 
@@ -488,12 +501,12 @@ class View:
                 del wanted[real]
                 continue
             else:
-                text = (end or b"/") if end in self.after or self._target_of(end) else link.target
+                text = (end or b"/") if end in self.after or self.target_of(end) else link.target
             point(real, text, link.mtime_ns)
         self._add_unreached(wanted, [path for path in self.after if path in changed and place_of(path) is None])
 
     def _add_unreached(self, wanted: Items, paths: list[bytes]) -> None:
-        top = self._destination + b"/" + UNREACHED
+        top, self.unreached = self._destination + b"/" + UNREACHED, {}
         while top in wanted:
             top += b"_"
         for path in paths:
@@ -501,10 +514,10 @@ class View:
             if isinstance(item.entry, File) and not item.is_same(self.before.get(path)):
                 for parent in reversed([*parents_of(path), b""]):
                     wanted.setdefault(top + parent, Item(Directory(top + parent, 0o755, item.entry.mtime_ns), NO_INODE))
-                wanted[top + path] = item.at(top + path)
+                wanted[top + path], self.unreached[path] = item.at(top + path), top + path
 
 
-def _is_here(item: Item | None, path: bytes) -> bool:
+def is_here(item: Item | None, path: bytes) -> bool:
     """Whether this machine has the item at the path, as far as that shows without reading. None stands for nothing."""
     try:
         status = os.lstat(path)

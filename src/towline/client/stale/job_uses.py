@@ -9,8 +9,8 @@ from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass, field
 
 from towline.chains.tree_history import Run, Tracked
-from towline.client.download import open_snapshot
 from towline.client.session import Session
+from towline.client.snapshots import open_snapshot
 from towline.client.stale.listings import Folder, Listing, listing_of
 from towline.programs.name_uses import NameUses
 from towline.protocol.jobs import JobStatus

@@ -50,6 +50,7 @@ def _entry_for(job: JobStatus, caller: Entry, ledger: Ledger) -> Entry:
     entry = Entry(id=job.id, row=row, directory=caller.directory, submitted_at=job.submitted_at - ahead_s)
     entry.made_at, entry.follows, entry.copied_at = job.submitted_at, [caller.id], caller.copied_at
     entry.reopened_ns = caller.reopened_ns
+    entry.identities, entry.has_lost_directory = caller.identities, caller.has_lost_directory
     if call := job.call:
         row |= {"StdOut": call.output, "StdErr": call.error, "Command": call.command}
         if call.follows is not None:

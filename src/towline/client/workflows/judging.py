@@ -9,6 +9,7 @@ from collections.abc import Callable, Sequence
 from towline.client.client import Client
 from towline.client.stale.listings import shape_of
 from towline.client.stale.rivals import Rivals
+from towline.client.workflows.identity import Presence
 from towline.client.workflows.ledger import Entry, Ledger
 from towline.client.workflows.tools import own_folders
 from towline.protocol.base import JobId, Refusal
@@ -52,7 +53,8 @@ class Judge:
         for entry in unended:
             if (job := jobs.get(entry.id)) and job.state in ENDED and job.snapshot:
                 with contextlib.suppress(OSError, Refusal):  # it is recorded at its own end, then
-                    self._record(rivals, entry, job)
+                    if entry.look_for_directory() is not Presence.GONE:
+                        self._record(rivals, entry, job)
         self._has_others = True
 
     @functools.cached_property

@@ -11,6 +11,7 @@ from pathlib import Path
 import msgspec
 
 from towline.batch.tables import Row
+from towline.client.workflows.identity import Identity, Presence, presence_of
 from towline.host.disk import replace_file
 from towline.protocol.base import JobId, Record
 from towline.protocol.jobs import JobStatus
@@ -28,6 +29,8 @@ class Entry(Record, kw_only=True):
     id: JobId
     row: Row  # what never changes of it
     directory: str  # to which its files come back
+    identities: list[Identity] = []  # of that directory
+    has_lost_directory: bool = False  # it was once seen to be gone, so one of that name is another
     submitted_at: float
     made_at: float = 0.0  # its `JobStatus.submitted_at`, once seen. After a restore, another job may have its id
     follows: list[JobId] = []
@@ -50,6 +53,9 @@ class Entry(Record, kw_only=True):
     @property
     def has_ended(self) -> bool:
         return self.state not in UNENDED
+
+    def look_for_directory(self) -> Presence:
+        return Presence.GONE if self.has_lost_directory else presence_of(self.directory, self.identities)
 
     def is_of(self, job: JobStatus) -> bool:
         return self.id == job.id and self.made_at in (0.0, job.submitted_at)

@@ -6,7 +6,7 @@ import getpass
 import os
 import re
 import time
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -18,6 +18,7 @@ from towline.client.fetching.ledger import Ledgers
 from towline.client.fetching.receipts import deployment_of, ids_in, lacked_by, received_by
 from towline.client.workflows import tools
 from towline.client.workflows.adopting import adopt_submitted, ids_in_row
+from towline.client.workflows.identity import Presence, identities_of
 from towline.client.workflows.judging import Judge
 from towline.client.workflows.ledger import Entry, Ledger
 from towline.client.workflows.restored import has_lost_end, reopen
@@ -34,6 +35,7 @@ from towline.store.tree_in import CHANGED
 _SET_ASIDE = re.compile(r"(.*)\.yours\d*", re.DOTALL)
 _FOR_GOOD = ("lost", "missed_link")  # the refusals of a fetch that no later one would overcome
 _NOT_BACK = "its files were not brought back. `towline fetch` gets them"
+_NO_DIRECTORY = f"its directory has been removed, moved or replaced, so {_NOT_BACK}"
 _REMOVED = "it was removed from the deployment before its files were back"
 _CLOCK_TICK_NS = 20_000_000  # by which a file's times may lag
 
@@ -59,6 +61,7 @@ class Queue:
             for needs in filter(None, (member.needs for member in call.members)):
                 needs.is_settled = is_settled
             fetched = {top: self._fetched_to(top) for top in {member.directory for member in call.members}}
+            identities = {top: identities_of(str(top)) for top in fetched}
             # A file that is half back would pass for the user's, and hide the version of the job that is followed.
             ids = self._send(call, holds_still=bool(call.members[0].needs))
         entries, now_at = list[Entry](), time.time()
@@ -68,7 +71,7 @@ class Queue:
             spec.queue.array_id = "" if spec.member is None else ids[0]
             row = row_of(spec, id, getpass.getuser(), 0.0, now_at) | ids_in_row(spec.queue.array_id or id, spec.member)
             entry = Entry(id=id, row=row, directory=str(member.directory), submitted_at=now_at, follows=spec.needs)
-            entry.fetched = fetched[member.directory]
+            entry.fetched, entry.identities = fetched[member.directory], identities[member.directory]
             entry.must_complete = [each for each, ending in spec.queue.follows.items() if ending == "ok"]
             entry.builds_on = [each.id for each in entries[-1:] if spec.queue.in_turn]
             entry.copied_at = copied_at
@@ -238,6 +241,7 @@ class Queue:
             with self._changing(id, held) as entry:
                 if not entry:
                     continue
+                entry.has_lost_directory = entry.look_for_directory() is Presence.GONE
                 if not (job := jobs.get(id)):
                     _end(entry, "FAILED", _REMOVED)
                     continue
@@ -249,6 +253,10 @@ class Queue:
                     continue
                 if job.state == "cancelled" and entry.cancel_was_asked and id not in held:  # `scancel` was killed
                     _end(entry, "CANCELLED", _NOT_BACK)
+                    continue
+                if entry.has_lost_directory:
+                    entry.exit_status = job.exit_status or 0
+                    _end(entry, "CANCELLED" if job.state == "cancelled" else "FAILED", _NO_DIRECTORY)
                     continue
                 entry.state, entry.reason = "COMPLETING", ""
                 if not self._are_back(entry.follows + (known := entry.builds_on if job.snapshot else [])):
@@ -273,16 +281,18 @@ class Queue:
 
     def _is_replayed(self, id: JobId) -> bool:
         """No poll brings back a job that the ledger lacks, so its changes come with its follower's."""
-        return (entry := self.ledger.get(id)) is not None and entry.reason not in (_NOT_BACK, _REMOVED)
+        return (entry := self.ledger.get(id)) is not None and entry.reason not in (_NOT_BACK, _NO_DIRECTORY, _REMOVED)
 
     def _start(self, entry: Entry, job: JobStatus) -> None:
         """It then stays RUNNING while it waits for new nodes, since a tool would take PENDING for a new try."""
         entry.state, entry.started_at = "RUNNING", job.running_since_at or job.ended_at or time.time()
-        if entry.status_file:
+        if entry.status_file and not entry.has_lost_directory:
             tools.tell_cylc_of_start(Path(entry.directory, entry.status_file), entry.started_at)
 
     def _try_to_end(self, entry: Entry, job: JobStatus, judge: Judge, *, legs_follow: bool) -> None:
         try:
+            if job.snapshot and entry.look_for_directory() is not Presence.THERE:
+                raise Refusal(f"{entry.directory} is gone")
             has_earlier = job.snapshot and job.inputs and (entry.follows or entry.builds_on)
             if self._awaits_others(entry, had := self._client.jobs_had_by(job) if has_earlier else []):
                 return
@@ -324,8 +334,6 @@ class Queue:
 
     def _bring_back(self, entry: Entry, job: JobStatus, had: Sequence[JobId], legs_follow: bool) -> str:
         """Returns why the directory will never be as on a shared file system, if so."""
-        if not os.path.isdir(entry.directory):
-            raise Refusal(f"{entry.directory} is gone")
         if not (is_repeat := bool(entry.returning_since_ns)):
             entry.returning_since_ns = time.time_ns() - _CLOCK_TICK_NS
             self.ledger.save(entry)
@@ -340,9 +348,8 @@ class Queue:
             return str(refusal)
         for note in fetched.notes:
             _log(entry, note)
-        return _clash(
-            entry, sorted({*set_aside, *fetched.set_aside, *(_set_aside_earlier(entry) if is_repeat else ())})
-        )
+        set_aside += [*fetched.set_aside, *(_set_aside_earlier(entry) if is_repeat else ())]
+        return _clash(entry, sorted(set(set_aside))) or _not_in_place(entry, fetched.unreached)
 
     def _bring_back_reruns(self, entry: Entry, had: Sequence[JobId], exclude: Sequence[str]) -> list[Path]:
         """Only a rerun's own files take the place of its earlier tries'. Returns what was set aside for them."""
@@ -405,8 +412,9 @@ def _end(entry: Entry, state: str, reason: str) -> None:
 
 def _log(entry: Entry, text: str) -> None:
     """Adds a line to the job's error file, where Slurm too says why it ended a job."""
-    with contextlib.suppress(OSError), open(entry.row["StdErr"], "ab") as file:
-        file.write(os.fsencode(f"towline: {text}\n"))
+    if not (entry.has_lost_directory and Path(entry.row["StdErr"]).is_relative_to(entry.directory)):
+        with contextlib.suppress(OSError), open(entry.row["StdErr"], "ab") as file:
+            file.write(os.fsencode(f"towline: {text}\n"))
 
 
 def _set_aside_earlier(entry: Entry) -> Iterator[Path]:
@@ -416,15 +424,28 @@ def _set_aside_earlier(entry: Entry) -> Iterator[Path]:
             yield path
 
 
+def _is_result(entry: Entry, path: str) -> bool:
+    logs = (os.path.realpath(entry.row[name]) for name in ("StdOut", "StdErr"))
+    return path not in logs and not KNOWN_CACHE.fullmatch(path)
+
+
+def _not_in_place(entry: Entry, unreached: Mapping[Path, Path]) -> str:
+    for path in (path for path in unreached if _is_result(entry, str(path))):
+        return (
+            f"it wrote {path}, which another job or program has changed since its submission, so its version is"
+            f" {unreached[path]}. Give each job its own file, or let one job wait for the other"
+        )
+    return ""
+
+
 def _clash(entry: Entry, set_aside: Sequence[Path]) -> str:
     """On a shared file system the job might have built on the other version, so neither need be the right one.
 
     The one that was written last gets the name, since a poll may come long after a job's end.
     """
     problem = ""
-    logs = {os.path.realpath(entry.row[name]) for name in ("StdOut", "StdErr")}
     for path in set_aside:
-        if (found := _SET_ASIDE.fullmatch(str(path))) and found[1] not in logs and not KNOWN_CACHE.fullmatch(found[1]):
+        if (found := _SET_ASIDE.fullmatch(str(path))) and _is_result(entry, found[1]):
             name, kept = Path(found[1]), f"That version is now {path.name}"
             with contextlib.suppress(FileNotFoundError):
                 if path.lstat().st_mtime_ns < entry.reopened_ns and not Ledgers().table(bytes(name)):

@@ -19,6 +19,7 @@ from towline.store.paged.names import ROOT, TOPS, input_index, is_input, path_in
 from towline.store.paged.records import Record, Share, check_records, decode_page, entry_of
 from towline.store.tree import (
     MAX_PATH_BYTES,
+    MOST_GIVEN,
     TREE_VERSION,
     Directory,
     Entry,
@@ -144,6 +145,29 @@ def _add_shares(record: Record, shares: list[Share]) -> None:
         record.atime_ns, record.read_ns = min(since_change, default=max(reads_ns)), 0
 
 
+class _Placings:
+    """Works out `Tree.placed_ns`. A later change of a file's mode, or of its other names, does not count."""
+
+    def __init__(self, sights: Sights) -> None:
+        self._given, self._folders = sights.given, dict[bytes, tuple[int, int]]()  # by path: its id and its time
+        self._forgotten_ns = min(sights.given.values()) if len(sights.given) >= MOST_GIVEN else 0
+
+    def time_of(self, record: Record, path: bytes) -> int:
+        """Call it for each name, parents first."""
+        folder, _, name = path.rpartition(b"/")
+        folder_id, folder_ns = self._folders.get(folder, (ROOT, 0))
+        made_ns = record.btime_ns if record.changed_ns and not is_input(record.id) and folder_id != ROOT else 0
+        named_ns = max(folder_ns, made_ns, self._given.get((folder_id, name), 0))
+        if stat.S_ISDIR(record.mode):
+            self._folders[path] = record.id, named_ns
+            return named_ns
+        if record.changed_ns <= self._forgotten_ns:
+            return max(named_ns, record.changed_ns)
+        written_ns = record.mtime_ns if record.btime_ns < record.mtime_ns <= record.changed_ns else 0
+        mode_ns = record.changed_ns if len(record.links) == 1 else 0  # for an input of which nothing else has changed
+        return max(named_ns, written_ns, self._given.get((record.id, b""), 0)) or mode_ns
+
+
 def flatten(paged: PagedTree, listing: Iterable[tuple[Record, Entry]]) -> Tree:
     """The working directory and its links' targets, without datasets. It takes the listing's entries over."""
     paths, shown_work = paged.paths, names.SHOWN_ROOT + b"/" + names.WORK_TOP
@@ -151,7 +175,9 @@ def flatten(paged: PagedTree, listing: Iterable[tuple[Record, Entry]]) -> Tree:
     tree.looks, tree.reads, tree.sights = paged.looks, paged.reads, paged.sights
     is_cleared = names.covered_by(set(paged.cleared))
     first_indexes: dict[int, int] = {}  # of the symbolic links, by id
+    placings = _Placings(paged.sights) if paged.sights else None
     for record, entry in listing:
+        placed_ns = placings.time_of(record, entry.path) if placings else 0
         if names.is_of_dataset(record.id, record.changed_ns):
             continue
         tree.latest_ns = max(tree.latest_ns, record.changed_ns)
@@ -170,6 +196,8 @@ def flatten(paged: PagedTree, listing: Iterable[tuple[Record, Entry]]) -> Tree:
             is_new_file = origin < 0 and isinstance(entry, File)
             if record.is_rewritten or (is_new_file and paged.cleared and is_cleared(entry.path)):
                 tree.rewritten.append(index)
+        if placings:
+            tree.placed_ns.append(placed_ns)
         entry.path = path_in_tree(entry.path)
         if isinstance(entry, HardLink):
             entry.target = path_in_tree(entry.target)

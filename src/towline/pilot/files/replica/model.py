@@ -181,6 +181,7 @@ class Model:
         self.stand_ins: set[int] = set()  # copies in the place of hard links to files outside, until they are changed
         self.on_stand_in_changed: Callable[[bytes], None] = lambda path: None
         self.on_name_lost: Callable[[bytes, Inode, int], None] = lambda path, inode, time_ns: None
+        self.on_given: Callable[[int, bytes, int], None] = lambda file_id, name, time_ns: None  # see `Sights.given`
         self.latest_ns = 0  # of all changes
         self.removed: OrderedDict[bytes, Former] = OrderedDict()  # the files that last lost a name, by that path
         self.moved_ns: dict[int, int] = {}  # by directory: when it was last renamed, in this incarnation
@@ -318,6 +319,8 @@ class Model:
             inode.atime_set_ns, inode.atime_ns = max((inode.atime_set_ns, inode.atime_ns), (time_ns, change.atime_ns))
         if change.mtime_ns is not None:
             inode.mtime_set_ns, inode.mtime_ns = max((inode.mtime_set_ns, inode.mtime_ns), (time_ns, change.mtime_ns))
+            if change.mtime_ns != time_ns:
+                self.on_given(change.id, b"", time_ns)
 
     def note_modified(self, file_id: int, time_ns: int) -> Inode:
         inode = self._note_changed(file_id, time_ns)
@@ -353,6 +356,7 @@ class Model:
     def _link(self, file_id: int, parent: int, name: bytes, time_ns: int) -> None:
         self.note_modified(parent, time_ns).children[name] = file_id
         self._note_changed(file_id, time_ns).links += ((parent, name),)
+        self.on_given(parent, name, time_ns)
 
     def _unlink(self, parent: int, name: bytes, time_ns: int) -> Inode:
         if (file_id := self.note_modified(parent, time_ns).children.pop(name, None)) is None:

@@ -37,7 +37,7 @@ from towline.pilot.run_directory import RunPath
 from towline.shell.given_values import with_given_values
 from towline.store.looks import MOST_PATHS, add_look, joined_looks
 from towline.store.paged.names import OUTPUT_TOPS, input_index, is_input, path_in_tree
-from towline.store.tree import WAS_PUT, Lister, Sights
+from towline.store.tree import MOST_GIVEN, WAS_PUT, Lister, Sights
 
 _MOST_RECENT_LOOKS = 64  # that a `touch` can answer
 _MOST_SCRIPT_BYTES = 1 << 16
@@ -62,6 +62,8 @@ def joined_sights(of_nodes: Iterable[Sights | None]) -> Sights | None:
     sights = Sights(last_times(part.found for part in parts), touched=joined_looks(part.touched for part in parts))
     sights.opened = last_times(part.opened for part in parts)
     sights.removed = last_times(part.removed for part in parts)
+    given = sorted(last_times(part.given for part in parts).items(), key=lambda item: item[1])
+    sights.given = dict(given[-MOST_GIVEN:])
     for part in parts:
         sights.script = sights.script or part.script
         sights.appending |= part.appending
@@ -93,7 +95,7 @@ class Uses:
         self.read_earlier = set[int]()  # the indexes of the inputs that any node had read before the restore
         self._opened = set[int]()  # or rewound since the restore, after which a read that goes on is logged again
         self._recent = deque[bytes](maxlen=_MOST_RECENT_LOOKS)  # keys of `looks`
-        model.on_name_lost = self._note_removal
+        model.on_name_lost, model.on_given = self._note_removal, self._note_given
 
     @property
     def _notes_reads(self) -> bool:
@@ -173,6 +175,21 @@ class Uses:
         key = self.keeps_reads and (is_wanted or removed) and self._key_of(path_in_job)
         if key and (is_wanted or key in removed):
             removed[key] = max(time_ns, removed.get(key, 0))
+            for below in [each for each in removed if each.startswith(key + b"/")] if inode.children else ():
+                if self._holds(inode, below[len(key) + 1 :]):
+                    removed[below] = max(time_ns, removed[below])
+
+    def _holds(self, folder: Inode, path: bytes) -> bool:
+        name, _, rest = path.partition(b"/")
+        child = self._model.peek(folder.children[name]) if name in folder.children else None
+        return child is not None and (not rest or self._holds(child, rest))
+
+    def _note_given(self, file_id: int, name: bytes, time_ns: int) -> None:
+        if self.keeps_reads:
+            given = self.sights.given
+            given[file_id, name] = max(time_ns, given.pop((file_id, name), 0))
+            if len(given) > 2 * MOST_GIVEN:
+                self.sights.given = dict(list(given.items())[-MOST_GIVEN:])
 
     def touched_while_empty(self, records: Sequence[Record]) -> set[int]:
         """Call it before the model has these records' changes."""
