@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.client.test_workflow_queue import World
-from towline.protocol.jobs import CallStatus
+from tests.support.call_statuses import called_as
 
 
 class Chains(World):
@@ -21,7 +21,7 @@ def test_sacct_lists_a_leg_that_the_coordinator_dates_in_the_future(tmp_path, ah
     first, ledger = world.add("completed"), world.queue.ledger
     first.submitted_at = began_at + ahead_at_first_s
     ledger.save(replace(ledger.get("1"), submitted_at=began_at, made_at=first.submitted_at))
-    call = CallStatus(follows={}, command="", output="", error="", submitter="1")
+    call = replace(called_as("1000001001")["call"], follows={})
     world.statuses["2"] = replace(first, id="2", alias="2", state="failed", call=call, submitted_at=began_at + 6010)
     for _ in range(2):
         assert world(f"sacct -nPX -o State -S now-1day {end}") == "COMPLETED FAILED"

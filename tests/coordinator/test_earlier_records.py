@@ -33,7 +33,7 @@ def load(stored, version=2):
     converted = Tables({"meta": msgpack.encode({"version": version}), "job/1": stored})
     converted.rewrite_converted()
     changes = converted.take_changes(0.0)
-    assert read_meta(changes).version == 4 and Tables(changes).jobs == converted.jobs
+    assert read_meta(changes).version == 5 and Tables(changes).jobs == converted.jobs
     return converted.jobs["1"]
 
 

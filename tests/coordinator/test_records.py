@@ -74,7 +74,7 @@ async def test_unknown_versions_are_refused(tmp_path):
 def test_the_first_commit_marks_older_records_with_this_releases_version():
     tables = Tables({"meta": msgspec.msgpack.encode({"version": 1, "revision": 7, "next_job": 4})})
     meta = msgspec.msgpack.decode(tables.take_changes(0.0)["meta"])
-    assert (meta["version"], meta["revision"], meta["next_job"]) == (4, 8, 4)
+    assert (meta["version"], meta["revision"], meta["next_job"]) == (5, 8, 4)
 
 
 def test_what_is_committed_loads_back_as_what_was_in_memory():

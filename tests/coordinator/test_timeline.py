@@ -165,25 +165,25 @@ def working(number, work_s, state="running", now="work", **fields):
     return member(number, state, spent=spent, **fields)
 
 
-def test_an_array_goes_on_for_as_long_as_its_members_later_legs_do():
-    first = [working(n, 100, "completed", None, name="gyre", member=n) for n in (1, 2, 3)]
+def test_an_array_goes_on_for_as_long_as_its_members_later_jobs_do():
+    first = [working(n, 100, "completed", None, name="gyre", member=n, has_submitted=True) for n in (1, 2, 3)]
     later = [
-        working(4, 50, name="gyre", member=1, **called_as("1000001001")),
-        working(5, 5, "paused", "outage", name="gyre", **called_as("1000002001")),
-        *(working(6 + n, 50, name="plot", member=3, **called_as(f"100000300{1 + n}")) for n in range(2)),
+        working(4, 50, name="gyre", member=1, **called_as("1000001001", likeness=1)),
+        working(5, 5, "paused", "outage", name="gyre", **called_as("1000002001", likeness=1)),
+        *(working(6 + n, 50, name="plot", **called_as(f"100000300{1 + n}")) for n in range(2)),
     ]
     ensemble = summarise(first, 1000, Legs(first + later))
-    assert ensemble.counts == {"running": 1, "paused": 1, "completed": 1} and ensemble.ends_in_s is None
+    assert ensemble.counts == {"running": 2, "paused": 1} and ensemble.ends_in_s is None
     assert ensemble.behind[0].job == "5"
 
 
 def test_a_chain_has_one_row_whatever_its_legs_are_named():
     first = [working(n, 100, "completed", None, name="y1990", member=n, has_submitted=True) for n in (1, 2)]
     later = [
-        working(3, 100, "completed", None, name="y1991", has_submitted=True, **called_as("1000001001")),
-        working(4, 5, name="archive", **called_as("1000001002")),
-        working(5, 50, name="y1992", **called_as("1000003001")),
-        working(6, 0, "queued", "queued", name="y1991", **called_as("1000002001")),
+        working(3, 100, "completed", None, name="y1991", has_submitted=True, **called_as("1000001001", likeness=1)),
+        working(4, 5, name="archive", submission="4", **called_as("1000001002")),
+        working(5, 50, name="y1992", **called_as("1000003001", first="1", number=3, likeness=1)),
+        working(6, 0, "queued", "queued", name="y1991", **called_as("1000002001", likeness=1)),
     ]
 
     def rows(**options):
@@ -199,7 +199,10 @@ def test_a_chain_has_one_row_whatever_its_legs_are_named():
 
 def test_no_end_is_promised_once_a_next_leg_is_queued_and_an_array_that_a_job_submits_is_no_leg():
     first = [working(n, 10, member=n, time_s=100, has_submitted=True) for n in (1, 2)]
-    array = [working(n, 0, "queued", "queued", member=n - 2, array_id="3", **called_as("1000001001")) for n in (3, 4)]
+    array = [
+        working(n, 0, "queued", "queued", member=n - 2, array_id="3", **called_as("1000001001", is_in_array=True))
+        for n in (3, 4)
+    ]
     assert summarise(first, 1000, Legs(first + array)).ends_in_s == 90
     queued = working(5, 0, "queued", "queued", **called_as("1000002001"))
     assert summarise(first, 1000, Legs([*first, queued])).ends_in_s is None

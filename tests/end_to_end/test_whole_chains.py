@@ -1,9 +1,20 @@
 """`wait` and `fetch` take a member for its whole chain."""
 
 import json
+import re
+import subprocess
 
+import pytest
+
+from tests.client.played import files_in
 from tests.end_to_end.test_directives import completed, me, write  # noqa: F401
-from tests.support.command import shared_home  # noqa: F401
+from tests.support.command import (
+    TOWLINE,
+    shared_home,  # noqa: F401
+)
+from tests.support.lab import wait_until
+from towline.client import Client
+from towline.client.chains import descendants
 from towline.protocol.job_names import as_ranges
 
 LEGS = """#!/bin/bash
@@ -65,3 +76,67 @@ def test_jobs_that_end_a_chain_side_by_side_are_named_and_a_spare_one_is_not(me,
     ids = sorted(int(json.loads(status)["id"]) for status in (one, other))
     assert f"has also submitted jobs {as_ranges(map(str, ids))}, whose" in me("fetch", first, tmp_path / "out").stderr
     assert not {"a", "b", "spare"} & {path.name for path in (tmp_path / "out").iterdir()}
+
+
+def chain_of(me, first):  # noqa: F811
+    """The ids of the jobs that it has submitted so far, directly or not."""
+    with Client(me.home) as client:
+        return [each.job.id for each in descendants(client, [first])]
+
+
+def submit_gated(me, tmp_path, script):  # noqa: F811
+    """The script may call `gate`, which waits until `go` is made in the folder that is returned."""
+    (gates := tmp_path / "gates").mkdir()
+    gate = f"gate() {{ touch {gates}/ready; until [ -e {gates}/go ]; do sleep 0.1; done; }}"
+    write(me, f"#!/bin/bash\n#SBATCH -n 1 -o /dev/null\n{gate}\n{script}")
+    return me("submit", "--env", f"TOWLINE_WRITABLE={gates}", "job.slurm", 1).stdout.strip(), gates
+
+
+def test_removed_legs_stay_links_of_their_chain(me, tmp_path):  # noqa: F811
+    script = "[ $1 != 4 ] || gate; echo $1 >year; [ $1 = 4 ] || sbatch job.slurm $(($1 + 1))"
+    first, gates = submit_gated(me, tmp_path, script)
+    wait_until((gates / "ready").exists, 300)
+    second, third, fourth = chain_of(me, first)
+    for removed in ([second, third], [first]):
+        me("remove", *removed)
+        me("wait", first, "--timeout", "0s", status=124)
+        assert re.search(rf"(?m)^{fourth} +job.slurm +4 +running", me("status").stdout)
+    (gates / "go").touch()
+    me("wait", first)
+    me("fetch", first, tmp_path / "out")
+    assert (tmp_path / "out/year").read_text() == "4\n"
+
+
+def test_a_later_failure_is_named_by_each_command_and_counts_after_its_removal(me, tmp_path):  # noqa: F811
+    first, gates = submit_gated(
+        me, tmp_path, "[ $1 = 2 ] && gate || { sbatch job.slurm 2; sbatch --mem=100T --wrap :; }"
+    )
+    wait_until((gates / "ready").exists, 300)
+    second, never_ran = chain_of(me, first)
+    assert f"towline cancel {second}" in me("cancel", first).stderr
+    (gates / "go").touch()
+    me("wait", first, status=1)
+    assert f"job {never_ran} of the chain has failed" in me("fetch", first, tmp_path / "out").stderr
+    assert f"towline rerun {never_ran}" in me("rerun", "--failed", first, status=1).stderr
+    me("remove", second, never_ran)
+    assert f"job {never_ran} failed" in me("wait", first, status=1).stderr
+    assert f"job {second}, whose files have been removed" in me("fetch", first, tmp_path / "other").stderr
+
+
+@pytest.mark.parametrize("place", [".", "../out"])
+def test_a_followed_chain_ends_as_its_last_leg_has_left_it(me, tmp_path, place):  # noqa: F811
+    script = """[ $1 != 2 ] || gate
+        echo $1 >restart$1; echo $1 >>table; rm -f restart$(($1 - 1))
+        [ $1 = 3 ] || sbatch -J year$(($1 + 1)) job.slurm $(($1 + 1))
+        [ $1 != 1 ] || sbatch -J post -o /dev/null --wrap 'sbatch -J tape -o /dev/null --wrap :'"""
+    first, gates = submit_gated(me, tmp_path, script)
+    command = [TOWLINE, "fetch", "-f", first, place]
+    with subprocess.Popen(command, cwd=me.cwd, env=me.env, stdin=subprocess.DEVNULL) as fetch:
+        try:
+            wait_until((me.cwd / place / "restart1").exists, 300)
+            (gates / "go").touch()
+            assert fetch.wait(300) == 0
+        finally:
+            fetch.kill()
+    (me.cwd / place / "job.slurm").unlink()
+    assert files_in(me.cwd / place) == {"restart3": "3", "table": "1 2 3"}

@@ -1,6 +1,7 @@
 """A chain of legs that a release has begun. In `1d6c495b` its inputs do not say who wrote what."""
 
 import json
+import re
 import subprocess
 
 import pytest
@@ -62,6 +63,27 @@ def test_the_rest_of_the_chain_and_its_followers_get_each_change_once(old, new, 
         new("down")
 
 
+@pytest.mark.parametrize("commit", ["27477069"])
+def test_a_chain_that_lost_a_leg_before_the_upgrade_is_not_taken_to_end_there(old, new):
+    (new.cwd / "leg").write_text("#!/bin/sh\n#SBATCH -n 1\necho $1 >year; [ $1 = 4 ] || sbatch leg $(($1 + 1))")
+    try:
+        old("submit", "leg", 1)
+        old("wait", 1)
+        old("remove", 2)
+    finally:
+        old("down")
+    uninstall(old)
+    try:
+        new("up")
+        for command in (["wait", 1], ["fetch", 1, "../out"]):
+            assert "goes on with job 3" in new(*command, status=1).stderr
+        new("wait", 3)
+        new("fetch", 3, "../out")
+        assert (new.cwd / "../out/year").read_text() == "4\n"
+    finally:
+        new("down")
+
+
 WITH_SIDE_JOBS = """#!/bin/sh
 #SBATCH -n 1
 [ $1 != 3 ] || {{ mkdir tmp; touch tmp/a part edited; until [ -e {hurry} ]; do sleep 0.2; done; rm -r tmp p* e*; }}
@@ -113,5 +135,9 @@ def test_later_jobs_get_the_side_jobs_and_lack_the_checkpoints_from_before_the_u
             new("wait", "--no-chain", job)
         assert new("logs", "leg4").stdout.split() == ["mean.1", "mean.2", "raw.3", "head", "side1", "side2"]
         assert new("logs", "look").stdout.split() == ["par[t]", "tm[p]", "edited"]
+        new("wait", 1)
+        new("fetch", 1, "../whole")
+        assert any("mean.2 raw.3" in log.read_text() for log in (new.cwd / "../whole").glob("slurm-*.out"))
+        assert re.search(r"(?m)^\d+ +leg4 +4 +completed", new("status").stdout)
     finally:
         new("down")

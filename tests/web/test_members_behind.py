@@ -78,13 +78,14 @@ def test_the_filter_takes_members_and_ranges_and_a_row_has_the_error_and_counts_
 
 def test_a_chain_has_one_row_which_goes_by_its_first_legs_id_too(shown):
     first, other = members.ensemble()[:2]
-    leg = replace(first, id="900", name="y1991", member=None, **called_as(alias_of(first.id, 0)))
+    leg = replace(first, id="900", name="y1991", member=None, **called_as(alias_of(first.id, 0), likeness=1))
     shown.timeline = timeline_of([replace(first, state="completed", has_submitted=True), other, leg])
     shown.await_refresh()
     assert [row[:3] for row in shown.rows("jobs")] == [["900", "y1991, leg 2", "1"], [other.id, "gyre", "2"]]
     for text, expected in {
         f"job {first.id}-{other.id}": {"900", other.id},
         f"job {first.id}": {"900", first.id},
+        "gyre": {"900", other.id},
         "member 1 legs": {"900", first.id},
     }.items():
         assert {row[0] for row in filtered(shown, text)} == expected, text

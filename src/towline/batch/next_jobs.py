@@ -15,7 +15,16 @@ from towline.batch.arrays import parse_array
 from towline.batch.directives import OPTIONS, directives_in, read_directives, refuse_misspelt
 from towline.batch.earlier_chains import options_in
 from towline.batch.login_profile import after_profile
-from towline.batch.own_options import combined, likeness_of, options_for, override, own_lines, settled_by, success_check
+from towline.batch.own_options import (
+    combined,
+    likeness_of,
+    options_for,
+    override,
+    own_lines,
+    runs_same_programs,
+    settled_by,
+    success_check,
+)
 from towline.batch.plan import programs_for, queue_job
 from towline.batch.request import Request, take_options
 from towline.batch.script_uses import meaning_of_shared_id, names_run_by, shared_id_in
@@ -105,6 +114,7 @@ def next_job(queue: Queue, words: Sequence[str], text: str, caller: Caller, alia
         new_queue.node_size = "told"
     new_queue.alias, new_queue.array_id, new_queue.script = alias, alias * bool(members), os.fsencode(text)
     new_queue.command = os.path.join(caller.directory, name)
+    new_queue.is_like_first = bool(first and runs_same_programs(likeness, first.likeness))
     new_queue.names_in_folders = names_in_folders(request, members)
     new_queue.callers_umask, new_queue.callers_limits = caller.umask, caller.soft_limits
     if own:

@@ -92,6 +92,11 @@ def _is_leg(new: Likeness, first: Likeness) -> bool:
     return not set(first.programs).isdisjoint(new.programs)
 
 
+def runs_same_programs(new: Likeness, first: Likeness) -> bool:
+    """A stricter test than for the options, since two scripts with no launcher may share no more than `echo`."""
+    return _is_leg(new, first) and set(first.programs) <= set(new.programs)
+
+
 def options_for(first: FirstScript, likeness: Likeness, lines: Iterable[str], call: Request) -> Options:
     """For a script that a job submits. `call` has the options of that call alone."""
     old, own = first.likeness, combined(first.lines[line] for line in lines)

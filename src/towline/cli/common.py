@@ -59,6 +59,11 @@ def note(text: str) -> None:
             click.echo(line, err=True)
 
 
+def jobs_in_words(ids: Iterable[JobId]) -> str:
+    unique = set(ids)
+    return f"job{'s' * (len(unique) > 1)} {as_ranges(unique)}"
+
+
 def print_json(value: object) -> None:
     click.echo(msgspec.json.encode(value))
 

@@ -4,7 +4,7 @@ import dataclasses
 import os
 import sys
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -13,9 +13,10 @@ import click
 from towline.cli.common import connect, harmless, job_ids, json_option, no_chain_option, note, print_json, progress_bar
 from towline.cli.fetched_legs import FetchedLegs
 from towline.cli.late_inputs import note_missed_inputs, note_races
+from towline.client import Client
 from towline.client.download import Fetched
 from towline.client.looking import committed_name
-from towline.protocol.base import JobId
+from towline.protocol.base import JobId, Refusal
 
 
 @click.command()
@@ -42,9 +43,7 @@ def fetch(ids: list[JobId], directory: Path, follow: bool, no_chain: bool, **cho
         note_missed_inputs(client, [job for job in jobs if job.state != "completed"])  # a put may yet mend that
         is_stale = note_missed_inputs(client, [job for job in jobs if job.state == "completed"])
         if follow:
-            fetched = _follow(
-                step for places in legs.in_turn() for step in client.follow_files(places, on_note=note, **choices)
-            )
+            fetched = _follow(_steps(client, legs, choices))
             is_stale = is_stale or note_missed_inputs(client, fetched.jobs)
         else:
             with progress_bar("Fetching") as progress:
@@ -69,6 +68,15 @@ def fetch(ids: list[JobId], directory: Path, follow: bool, no_chain: bool, **cho
         )
     if is_stale:
         sys.exit(1)
+
+
+def _steps(client: Client, legs: FetchedLegs, choices: Mapping[str, Any]) -> Iterator[Fetched]:
+    for places, unfinished in legs.in_turn():
+        try:
+            yield from client.follow_files(places, on_note=note, unfinished=unfinished, **choices)
+        except Refusal as refusal:  # the chain has moved on, or a leg was removed. Its last leg gets a turn of its own
+            if refusal.code not in ("old_leg", "unknown_job") or places.keys() - unfinished:
+                raise
 
 
 def _follow(steps: Iterable[Fetched]) -> Fetched:

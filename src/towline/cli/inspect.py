@@ -8,10 +8,9 @@ import click
 
 from towline.cli.common import connect, harmless, job_ids, json_option, note, print_json
 from towline.client import Client
-from towline.client.chains import descendants
+from towline.client.chains import rest_of
 from towline.protocol.base import JobId
 from towline.protocol.jobs import ENDED, JobStatus
-from towline.protocol.legs import Legs
 
 _REFRESH_S = 1.0
 
@@ -40,31 +39,34 @@ def _show_jobs(client: Client, jobs: list[JobStatus], named: bool, watch: bool, 
 
     from towline.cli import views
 
-    is_one = named and len(jobs) == 1
+    is_one, ids = named and len(jobs) == 1, {job.id for job in jobs if named}
+    readings = client.chains(jobs)
 
     def draw() -> RenderableType:
-        return views.job_details(jobs[0]) if is_one else views.job_list(jobs, every_row=every_row)
+        return views.job_details(jobs[0]) if is_one else views.job_list(jobs, every_row=every_row, named=ids)
 
-    def with_later_legs(known: list[JobStatus]) -> list[JobStatus]:
-        callers = [job.id for job in known if job.has_submitted and named and not is_one]
-        later = {job.id: job for job, _ in descendants(client, callers)}
-        legs, ids = Legs(({job.id: job for job in known} | later).values()), {job.id for job in known}
-        return known + [job for id, job in later.items() if id not in ids and legs.is_later(job)]
+    def with_chains(listed: list[JobStatus]) -> list[JobStatus]:
+        return [*client.removed_from_chains(listed), *listed]
 
-    jobs = with_later_legs(jobs)
+    def look() -> list[JobStatus]:
+        if is_one:  # a job that has ended may be removed meanwhile
+            return next(client.watch(list(ids)))
+        if not named:
+            return with_chains(client.jobs())
+        chains = next(readings)
+        own = [chains.jobs[id] for id in ids if id in chains.jobs]
+        return own + rest_of(chains, own)
+
+    jobs = jobs if is_one else look() if named else with_chains(jobs)
     if not watch:
         return views.console().print(draw())
     with Live(draw(), console=views.console(), auto_refresh=False) as live, contextlib.suppress(KeyboardInterrupt):
         while any(job.state not in ENDED for job in jobs):
             time.sleep(_REFRESH_S)
-            with contextlib.suppress(ConnectionError):
-                if named:  # a job that has ended may be removed meanwhile
-                    now = {
-                        job.id: job for job in next(client.watch([job.id for job in jobs if job.state not in ENDED]))
-                    }
-                    jobs = with_later_legs([now.get(job.id, job) for job in jobs])
-                else:
-                    jobs = client.jobs()
+            try:
+                jobs = look()
+            except ConnectionError:
+                readings = client.chains([job for job in jobs if job.id in ids])
             live.update(draw(), refresh=True)
     if not live.console.is_terminal:
         click.echo()  # off a terminal, Live does not end its last line

@@ -4,6 +4,7 @@ import functools
 import re
 import sys
 import time
+from collections.abc import Sequence
 
 import click
 
@@ -13,6 +14,7 @@ from towline.cli.common import (
     duration,
     exit_by_outcome,
     job_ids,
+    jobs_in_words,
     json_option,
     no_chain_option,
     note,
@@ -21,8 +23,10 @@ from towline.cli.common import (
 )
 from towline.cli.late_inputs import note_missed_inputs, note_races
 from towline.cli.launch import show_submitted
-from towline.client.chains import wait_for_chains
+from towline.client import Client
+from towline.client.chains import rest_of, wait_for_chains
 from towline.protocol.base import JobId, Refusal
+from towline.protocol.jobs import ENDED
 
 _TIMED_OUT = 124
 _ids_to_destroy = functools.partial(job_ids, destructive=True)
@@ -65,9 +69,13 @@ def cancel(ids: list[JobId]) -> None:
     """End jobs, whether they wait or run. Their files and output are kept as they stand."""
     with connect() as client:
         jobs = client.cancel(ids, lambda job: note(f"job {job.id} is {job.state}: {job.reason}"), by_id=True)
+        over = [job for job in jobs if job.state != "cancelled"]
+        spared = [job.id for job in rest_of(next(client.chains(over)), over) if job.state not in ENDED]
     for state in ("completed", "failed"):
         if ended := [job.id for job in jobs if job.state == state]:
-            note(f"job{'s' * (len(ended) > 1)} {as_ranges(ended)} had already {state}")
+            note(f"{jobs_in_words(ended)} had already {state}")
+    if spared:
+        note(f"the chain goes on with {jobs_in_words(spared)}. To end it: towline cancel {as_ranges(spared)}")
     for job in (lost := [job for job in jobs if job.work_lost]):
         note(f"job {job.id}: {job.reason}")
     sys.exit(int(bool(lost)))
@@ -91,17 +99,33 @@ def rerun(
     """Submit ended jobs again, with the inputs that they had."""
     with connect() as client:
         jobs = [job for job in client.jobs(ids) if job.state == "failed" or not failed]
-        chosen = [job.id for job in jobs]
+        chosen, advice = [job.id for job in jobs], _advice_on_later_failures(client, ids) if failed else ""
         if not chosen:
-            raise Refusal("none of those jobs has failed")
+            raise Refusal(advice or "none of those jobs has failed")
         again = client.rerun(
             chosen, from_checkpoint=from_checkpoint, max_time_s=max_time_s, memory_per_rank_bytes=memory_bytes
         )
         show_submitted(again, as_json)
+    if advice:
+        note(advice)
     puts = (put for job in jobs for put in job.events if put.files and not put.must_be_read)
     later = (put.what for put in puts if put.checkpoint and put.state != "missed")
     if not from_checkpoint and (names := list(dict.fromkeys(later))):
         note(f"what was put after the start does not come again by itself: {', '.join(names[:5])}")
+
+
+def _advice_on_later_failures(client: Client, ids: Sequence[JobId]) -> str:
+    """It leaves out what the rerun of a named job will submit again."""
+    named = client.jobs(ids)
+    chains, failed = next(client.chains(named)), [job for job in named if job.state == "failed"]
+    repeated = {job.id for job in rest_of(chains, failed)}
+    later = (job for job in rest_of(chains, named) if job.state == "failed" and not job.is_removed)
+    if not (left := [job.id for job in later if job.id not in repeated]):
+        return ""
+    return (
+        f"later in the chain, {jobs_in_words(left)} failed. --failed takes only the jobs that you name:"
+        f" towline rerun {as_ranges(left)}"
+    )
 
 
 def _age(context: click.Context, option: click.Parameter, text: str | None) -> float | None:

@@ -46,8 +46,8 @@ from towline.client.session import default_home
 from towline.embedded import create_embedded, temporary_deployment
 from towline.host.home import Home
 from towline.protocol.base import JobId, Refusal
+from towline.protocol.chains import was_spare
 from towline.protocol.jobs import JobSpec, JobStatus
-from towline.protocol.legs import was_spare
 
 if TYPE_CHECKING:
     from towline.client.members import Member
@@ -98,8 +98,8 @@ def run(output: str | None, **options: Any) -> None:
                 is_stale |= not later and note_races(client, jobs + ended)
                 returns.bring_back(ended, legs_follow=bool(later))
             jobs, is_whole = jobs + ended, is_whole and output_was_shown and not is_stale
-            for each, submitter in later:
-                inputs[each.id], returns.places[each.id] = inputs[submitter], returns.places[submitter]
+            for each, origin in later:
+                inputs[each.id], returns.places[each.id] = inputs[origin], returns.places[origin]
             if ids := [each.job.id for each in later]:
                 with custody.submitting():
                     doing = "stopping" if signals.is_stopping else "going on with"

@@ -5,8 +5,9 @@ import itertools
 import statistics
 import sys
 import time
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
+from msgspec.structs import replace
 from rich.console import Console, Group, RenderableType
 from rich.padding import Padding
 from rich.table import Table
@@ -16,9 +17,10 @@ from towline.cli import progress_views
 from towline.cli.common import as_ranges, harmless, placement
 from towline.cli.progress_views import span as span
 from towline.protocol.api import PilotStatus, SiteStatus
+from towline.protocol.base import JobId
 from towline.protocol.ensembles import by_submission, summarise
 from towline.protocol.jobs import ENDED, Cells, JobState, JobStatus, ProgramSize, StoryLine
-from towline.protocol.lags import lags, mean_lost_s
+from towline.protocol.lags import mean_lost_s
 from towline.protocol.legs import Legs
 from towline.protocol.networks import TCP
 from towline.protocol.reasons import in_one_line
@@ -68,20 +70,22 @@ def where(job: JobStatus) -> str:
     return placement(job.incarnations[-1].sites) + (f", {job.slowdown:.3g} times slower" if job.slowdown else "")
 
 
-def job_list(jobs: Sequence[JobStatus], *, every_row: bool = False) -> RenderableType:
-    """Unless `every_row`, a chain has one row, which is that of the leg that it has reached."""
-    legs = Legs(jobs)
-    submissions = by_submission(firsts := list(itertools.filterfalse(legs.is_later, jobs)))
-    if every_row or len(firsts) <= _MOST_ROWS:
-        going = [
-            members
-            for members in submissions
-            if len(members) > 1 and not {legs.present(job).state for job in members} <= ENDED
-        ]
+def job_list(jobs: Sequence[JobStatus], *, every_row: bool = False, named: Collection[JobId] = ()) -> RenderableType:
+    """Unless `every_row`, a chain has one row: see `Legs`."""
+    legs = Legs(jobs, named)
+    submissions = by_submission(legs.firsts)
+
+    def rows_of(firsts: Sequence[JobStatus]) -> Table:
+        return _rows(list({job.id: job for first in firsts for job in legs.rows_of(first)}.values()), legs)
+
+    if every_row or len(legs.firsts) <= _MOST_ROWS:
+        going = [members for members in submissions if len(members) > 1 and any(map(legs.goes_on, members))]
         sums = (
-            Group(plain(f"{_title(members)}: ") + _tally(members, legs), *_behind(members, legs)) for members in going
+            Group(plain(f"{_title(members, legs)}: ") + _tally(members, legs), *_behind(members, legs))
+            for members in going
         )
-        return Group(_rows(jobs if every_row else list(map(legs.present, firsts)), legs), *sums)
+        each_job = sorted((job for job in jobs if not job.is_removed), key=lambda job: int(job.id))
+        return Group(_rows(each_job, legs) if every_row else rows_of(legs.firsts), *sums)
     blocks: list[RenderableType] = []
     singles = list[JobStatus]()
     for members in submissions:
@@ -90,7 +94,7 @@ def job_list(jobs: Sequence[JobStatus], *, every_row: bool = False) -> Renderabl
         else:
             singles += members
     if singles:
-        blocks.append(_rows(list(map(legs.present, singles)), legs))
+        blocks.append(rows_of(singles))
     legend = Text("  ").join(Text(f"{mark} {name}", style) for name, (mark, style) in _LOOKS.items())
     return Group(*blocks, legend)
 
@@ -135,18 +139,19 @@ def _rows(jobs: Sequence[JobStatus], legs: Legs) -> Table:
 
 
 def _behind(members: Sequence[JobStatus], legs: Legs) -> list[RenderableType]:
-    if not (found := lags(members := list(map(legs.present, members)))):
+    if not (found := summarise(members, time.time(), legs).behind):
         return []
-    by_id = {job.id: job for job in members}
+    by_id = {(job := legs.present(first)).id: replace(job, member=first.member) for first in members}
     rows = [progress_views.lag_cells(lag, by_id[lag.job]) for lag in found[:_MOST_BEHIND]]
     title = f"  {len(found)} behind or standing still" + f"; the first {_MOST_BEHIND}" * (len(found) > _MOST_BEHIND)
     grid = table(("ID", "MEMBER", "BEHIND", "LOST", "NOW", "LAST OUTPUT"), rows)
     return [Text(f"{title}:", "yellow"), Padding.indent(grid, 4)]
 
 
-def _title(jobs: Sequence[JobStatus]) -> str:
+def _title(jobs: Sequence[JobStatus], legs: Legs) -> str:
     first = jobs[0]
-    ranks = f"{first.ranks} rank{'s' * (first.ranks > 1)}"
+    count = first.ranks or legs.present(first).ranks  # a removed job has none
+    ranks = f"{count} rank{'s' * (count > 1)}"
     return f"Jobs {as_ranges(job.id for job in jobs)}: {first.name} ({first.user}), {ranks} each"
 
 
@@ -164,9 +169,9 @@ def _estimate(ends_in_s: float | None, lead_in: str) -> str:
 
 
 def _array(jobs: Sequence[JobStatus], legs: Legs) -> RenderableType:
-    lines = [plain(_title(jobs), "bold"), Text("  ") + _tally(jobs, legs)]
-    behind, jobs = _behind(jobs, legs), list(map(legs.present, jobs))
-    if any(numbers := collections.Counter(map(legs.number_of, jobs))):
+    lines = [plain(_title(jobs, legs), "bold"), Text("  ") + _tally(jobs, legs)]
+    behind, at_legs, jobs = _behind(jobs, legs), list(map(legs.reached, jobs)), list(map(legs.present, jobs))
+    if any(numbers := collections.Counter(map(legs.number_of, at_legs))):
         numbers[1] += numbers.pop(0, 0)
         lines.append(Text("  " + ", ".join(f"{count} at leg {leg}" for leg, count in sorted((+numbers).items()))))
     for start in range(0, len(jobs), _MEMBERS_PER_LINE):
@@ -181,11 +186,12 @@ def _array(jobs: Sequence[JobStatus], legs: Legs) -> RenderableType:
     for reason, ids in itertools.islice(reasons.items(), _MOST_REASONS):
         these = as_ranges(ids)
         lines.append(plain(f"  {these if len(these) < 30 else f'{len(ids)} jobs'} {reason}"))
-    works_s = sorted(job.spent.work_s for job in jobs if job.spent and job.state not in ("failed", "cancelled"))
+    sound = [leg for leg, job in zip(at_legs, jobs, strict=True) if job.state not in ("failed", "cancelled")]
+    works_s = sorted(leg.spent.work_s for leg in sound if leg.spent)
     if any(works_s):
         median = span(statistics.median_high(works_s))
         lines.append(Text(f"  work done: {span(works_s[0])} to {span(works_s[-1])}, with a median of {median}"))
-    if losses := progress_views.losses(mean_lost_s(jobs)):
+    if losses := progress_views.losses(mean_lost_s(sound)):
         lines.append(Text(f"  mean time lost: {', '.join(losses)}"))
     return Group(*lines, *behind)
 

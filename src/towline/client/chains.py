@@ -1,6 +1,5 @@
-"""Finds the jobs that other jobs have submitted with `sbatch` or `qsub`, as the coordinator has them now."""
+"""Waits for whole chains, and cancels them. `protocol/chains.py` says what belongs to one."""
 
-from collections import defaultdict
 from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
@@ -8,74 +7,58 @@ from towline.client.client import Client
 from towline.host.clock import now_s
 from towline.host.tasks import batches
 from towline.protocol.api import MAX_JOBS_PER_REQUEST
-from towline.protocol.base import JobId
+from towline.protocol.base import JobId, Refusal
+from towline.protocol.chains import Chains
+from towline.protocol.job_names import as_ranges
 from towline.protocol.jobs import ENDED, JobStatus
-from towline.protocol.legs import newest_tries, next_leg, was_spare
 
 
 class Descendant(NamedTuple):
     job: JobStatus
-    submitter: JobId
+    origin: JobId  # the named job that it comes from
 
 
 def descendants(client: Client, ids: Collection[JobId]) -> list[Descendant]:
-    """The other jobs that these have submitted, directly or not. Each comes after its submitter and all it follows."""
-    known, found = set(ids), []
-    for job in sorted(client.jobs(after=min(ids, key=int)) if ids else (), key=lambda job: int(job.id)):
-        if job.id not in known and job.submitter in known:
-            known.add(job.id)
-            found.append(Descendant(job, job.submitter))
-    return found
+    """The other jobs that these have submitted, directly or not, in all tries. Each comes after all that it follows."""
+    named = next(client.watch(list(ids)))
+    chains, found = next(client.chains(named)), dict[JobId, Descendant]()
+    for job in named:
+        later = chains.after(job, with_all_tries=True)
+        found |= {each.id: Descendant(each, job.id) for each in later if not each.is_removed}
+    return [found[id] for id in sorted(found.keys() - {job.id for job in named}, key=int)]
+
+
+def rest_of(chains: Chains, named: Sequence[JobStatus]) -> list[JobStatus]:
+    """The other jobs of their chains."""
+    found = {each.id: each for job in named for each in chains.after(job)}
+    return [found[id] for id in sorted(found.keys() - {job.id for job in named}, key=int)]
 
 
 def wait_for_chains(client: Client, ids: Sequence[JobId], timeout_s: float | None) -> list[JobStatus]:
-    """As `Client.wait`, and also for all that these submit, directly or not. Those are returned too, if they count."""
+    """As `Client.wait`, and also for the rest of their chains, which is returned too."""
     began_s, named = now_s(), client.wait(ids, timeout_s)
-    ended, later = named, list[JobStatus]()
-    while callers := [job.id for job in ended if job.has_submitted or not job.ranks]:  # or it has been removed
-        known, ended = {job.id for job in (*named, *later)}, []
-        for due in batches(
-            [job.id for job, _ in descendants(client, callers) if job.id not in known], MAX_JOBS_PER_REQUEST
-        ):
-            ended += client.wait(due, timeout_s and max(0.0, began_s + timeout_s - now_s()))
-        later += ended
-    return named + [job for job in newest_tries(later) if not was_spare(job)]
+    for chains in client.chains(named):
+        refuse_broken(chains, named)
+        if not (due := [job.id for job in rest_of(chains, named) if job.state not in ENDED]):
+            break
+        for some in batches(due, MAX_JOBS_PER_REQUEST):
+            client.wait(some, timeout_s and max(0.0, began_s + timeout_s - now_s()))
+    return named + rest_of(chains, named)
 
 
-class Chains:
-    """What some jobs have submitted so far, directly or not."""
-
-    def __init__(self, client: Client, jobs: Sequence[JobStatus]) -> None:
-        self._client, self._submitted = client, defaultdict[JobId, list[JobStatus]](list)
-        if callers := [job.id for job in jobs if job.has_submitted]:
-            for job in client.jobs(after=min(callers, key=int)):
-                if job.submitter and not was_spare(job):
-                    self._submitted[job.submitter].append(job)
-
-    def after(self, job: JobStatus) -> list[JobStatus]:
-        found = list(self._submitted[job.id])
-        for each in found:  # which grow meanwhile
-            found += self._submitted[each.id]
-        return found
-
-    def legs_from(self, job: JobStatus) -> list[JobStatus]:
-        """The job and its later legs, each of which starts from the final directory of the one before."""
-        legs = [job]
-        while leg := next_leg(legs[-1], self._with_files(self._submitted[legs[-1].id])):
-            legs.append(leg)
-        return legs
-
-    @staticmethod
-    def _with_files(jobs: Sequence[JobStatus]) -> list[JobStatus]:
-        """Those that have some, or may yet."""
-        return [job for job in newest_tries(jobs) if job.snapshot or job.state not in ENDED]
-
-    def legs_before(self, job: JobStatus) -> list[JobStatus]:
-        had = self._client.jobs_had_by(job)[-MAX_JOBS_PER_REQUEST:] if job.submitter else []
-        by_id, legs = {each.id: each for each in (self._client.jobs(had, missing_ok=True) if had else ())}, [job]
-        while leg := by_id.get(legs[-1].submitter):
-            legs.append(leg)
-        return legs[:0:-1]
+def refuse_broken(chains: Chains, named: Sequence[JobStatus]) -> None:
+    """An earlier release kept no record of a removed leg, so the legs after that one seem to begin a chain."""
+    loose = [job for job in chains.jobs.values() if job.call and job.submitter == job.call.place.first]
+    loose = [job for job in loose if job.submitter not in chains.jobs]
+    for job in (*named, *rest_of(chains, named)) if loose else ():
+        alike = [each for each in loose if (each.user, each.input_path) == (job.user, job.input_path)]
+        later = [each.id for each in alike if int(each.submitter) > int(job.id)]
+        if later and chains.lacks_calls_of(job):
+            raise Refusal(
+                f"job {job.id} has submitted a job that was removed before the upgrade, so nothing shows whether its"
+                f" chain goes on with job {as_ranges(later[:20])}. If so, name that instead, or else add --no-chain",
+                "broken_chain",
+            )
 
 
 def cancel_chains(client: Client, ids: Collection[JobId]) -> None:
@@ -84,4 +67,4 @@ def cancel_chains(client: Client, ids: Collection[JobId]) -> None:
     while due:
         client.cancel(due, by_id=True)
         cancelled.update(due)
-        due = [each.job.id for each in descendants(client, cancelled)]
+        due = [each.job.id for each in descendants(client, ids) if each.job.id not in cancelled]

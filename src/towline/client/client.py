@@ -5,12 +5,13 @@ import datetime
 import functools
 import os
 import secrets
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, TypeVar
 
 from towline.client import download, looking, output, putting, rescue
 from towline.client.batch_jobs import with_own_directives
+from towline.client.chain_reading import ChainReader, removed_from
 from towline.client.connection import Connection
 from towline.client.fetching.destination import Fetch
 from towline.client.fetching.following import Chain
@@ -29,6 +30,7 @@ from towline.host.home import Home
 from towline.host.tasks import batches
 from towline.protocol import api
 from towline.protocol.base import JobId, Message, Refusal
+from towline.protocol.chains import Chains, place_of
 from towline.protocol.identity import Identity
 from towline.protocol.jobs import ENDED, JobSpec, JobStatus, StoryLine
 from towline.protocol.stacks import Stack
@@ -170,6 +172,20 @@ class Client:
 
         return self._run(until_ended()) if named else []
 
+    def chains(self, jobs: Sequence[JobStatus], *, with_earlier: bool = False) -> Iterator[Chains]:
+        """Each item has all that the jobs have submitted by then, directly or not.
+
+        `with_earlier` adds the jobs that they come from, and other tries.
+        """
+        reader = ChainReader(self._session, jobs, with_earlier=with_earlier)
+        while True:
+            yield self._run(reader.read())
+
+    def removed_from_chains(self, jobs: Sequence[JobStatus]) -> list[JobStatus]:
+        """How the removed jobs of their chains had ended."""
+        firsts = {place_of(job).first for job in jobs if job.call or job.has_submitted}
+        return self._run(removed_from(self._session, firsts))
+
     def logs(self, job: JobId, *, stderr: bool = False) -> Iterator[bytes]:
         """The committed output, in rank order."""
         pieces = output.committed(self._session, self.status(job), lambda _, is_stderr, __: is_stderr == stderr)
@@ -229,16 +245,20 @@ class Client:
         append: bool = False,
         replace: bool = False,
         on_note: looking.Tell = lambda _: None,
+        unfinished: Collection[JobId] = (),
     ) -> Iterator[download.Fetched]:
         """Fetches each checkpoint that counts, and at last each job's output. It yields after each such fetch.
 
-        A file from a checkpoint is removed again if the job removes it, unless you have changed it.
+        A file from a checkpoint is removed again if the job removes it, unless you have changed it. The output of
+        a job in `unfinished` counts as a checkpoint too if it is part of a chain, since a later leg may follow.
         """
         jobs = self._run(find_jobs(self._session, listed(directories)))
         places = {jobs[str(name)].id: Path(directory) for name, directory in directories.items()}
         patterns = Patterns(listed(include), listed(exclude))
         self._run(refuse_old_legs(self._session, [(job, places[job.id]) for job in jobs.values()]))
-        return self._iterate(Following(places, on_note, patterns, _on_conflict(append, replace)).steps(self._session))
+        following = Following(places, on_note, patterns, _on_conflict(append, replace))
+        following.chain.unfinished = unfinished
+        return self._iterate(following.steps(self._session))
 
     def show_checkpoints(self, following: Following) -> None:
         """Returns once the jobs have ended."""
@@ -544,6 +564,4 @@ class Client:
         return self._connection.run(work)
 
     def _iterate(self, source: AsyncIterator[T]) -> Iterator[T]:
-        end: Any = object()
-        while (item := self._run(anext(source, end))) is not end:
-            yield item
+        return self._connection.iterate(source)

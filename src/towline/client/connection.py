@@ -6,9 +6,10 @@ A client can then be used inside another loop, as in a notebook, and stays conne
 import asyncio
 import concurrent.futures
 import contextlib
+import inspect
 import threading
-from collections.abc import Awaitable, Callable
-from typing import TypeVar
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from typing import Any, TypeVar
 
 import uvloop
 
@@ -25,6 +26,7 @@ class Connection:
         self._loop = uvloop.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever, name="towline", daemon=True)
         self._thread.start()
+        self._begun, self._abandoned = set[AsyncIterator[Any]](), set[asyncio.Future[None]]()
 
         async def connect() -> Session:
             return new_session()
@@ -47,8 +49,29 @@ class Connection:
             with contextlib.suppress(concurrent.futures.InvalidStateError):
                 future.cancel()
 
+    def iterate(self, source: AsyncIterator[T]) -> Iterator[T]:
+        """If the caller stops early, the source is closed on the loop, and `close` waits for that."""
+        end: Any = object()
+        self._begun.add(source)
+        try:
+            while (item := self.run(anext(source, end))) is not end:
+                yield item
+            self._begun.discard(source)
+        finally:  # the collector may call this in any thread, so it must not wait
+            if source in self._begun and self._thread.is_alive():
+                self._loop.call_soon_threadsafe(self._abandon, source)
+
+    def _abandon(self, source: AsyncIterator[Any]) -> None:
+        if source in self._begun and inspect.isasyncgen(source) and not source.ag_running:
+            self._abandoned.add(closing := asyncio.ensure_future(source.aclose()))
+            closing.add_done_callback(self._abandoned.discard)
+        self._begun.discard(source)
+
     def close(self) -> None:
         async def finish() -> None:
+            for source in list(self._begun):
+                self._abandon(source)
+            await asyncio.gather(*self._abandoned, return_exceptions=True)
             await self.closing.aclose()
             await cancel_all(task for task in asyncio.all_tasks() if task is not asyncio.current_task())
             await self._loop.shutdown_asyncgens()

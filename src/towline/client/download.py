@@ -132,6 +132,8 @@ async def _write(
 
     If it has paths of `--writes`, it waits for the `earlier` events.
     """
+    if job.id in shared.chain.unfinished and (job.has_submitted or job.call):
+        job = replace(job, state="running", ended_at=None)
     if not job.inputs:
         return []
     identity, goes_on = identity_of(job), job.state not in ENDED

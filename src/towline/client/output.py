@@ -99,18 +99,7 @@ async def changes(
         jobs.update((job.id, job) for job in news.jobs)
         for name, end in news.removed.items():
             if end.state:
-                files = {"snapshot": None, "checkpoint": None, "partial": False, "lead": None, "starting_lead": None}
-                facts = {
-                    "reason": None if end.state == "completed" else "it has since been removed",
-                    "saving": False,
-                    "cause": None,
-                }
-                known = {
-                    field: value for field, value in msgspec.structs.asdict(end).items() if value not in ("", None)
-                }
-                del known["kin"]  # which is only for the coordinator
-                blank = JobStatus(id=name, state=end.state, reason=None, ranks=0, incarnations=[], checkpoints=[])
-                jobs[name] = msgspec.structs.replace(jobs.get(name, blank), **known, **files, **facts)
+                jobs[name] = end.status(name, jobs.get(name))
             elif jobs.pop(name, None):
                 forgotten.append(name)
             else:

@@ -39,7 +39,16 @@ _ADVICE: dict[type, str] = {
     api.Cancel: "the jobs are being stopped, but the cancel is not confirmed",
     api.Remove: "the removal is not confirmed",
 }
-_READS = (api.GetJobs, api.AwaitChange, api.GetStory, api.Explain, api.GetSites, api.GetPilots, api.GetTimeline)
+_READS = (
+    api.GetJobs,
+    api.AwaitChange,
+    api.GetRemoved,
+    api.GetStory,
+    api.Explain,
+    api.GetSites,
+    api.GetPilots,
+    api.GetTimeline,
+)
 
 
 class Replica:

@@ -7,10 +7,16 @@ random `once`, and is carried out only once. A user reads and changes only their
 
 from typing import Literal
 
+from msgspec.structs import replace
+
 from towline.protocol.base import Digest, JobId, Message, PilotId, Record
+from towline.protocol.call_status import CallStatus
 from towline.protocol.causes import PilotEnd
 from towline.protocol.jobs import Delivery, JobSpec, JobState, JobStatus, MadeAtSubmission
+from towline.protocol.progress import TimeSpent
+from towline.protocol.queue_job import ChainPlace
 from towline.protocol.site import LimitsCheck, NodeInfo
+from towline.protocol.stops import StopCause
 
 MOVING_BEHIND_FENCES = "moving_behind_fences"  # the code of a refusal that passes by itself
 MAX_JOBS_PER_REQUEST = 5_000  # jobs that one request may create or change, so that one commit can hold them
@@ -79,6 +85,19 @@ class AwaitChange(Message):
     removed_ok: bool = False  # a job that is gone is no reason to refuse, if its end is known or it is named by its id
 
 
+class RemovedLink(Record, omit_defaults=True):
+    """What its chain still needs to know of a removed job, as in `JobStatus`."""
+
+    submitted_at: float
+    submission: JobId
+    submitter: JobId = ""
+    place: ChainPlace | None = None
+    has_submitted: bool = False
+    rerun_of: list[JobId] = []
+    cause: StopCause | None = None  # only if it was spare
+    spent: TimeSpent | None = None
+
+
 class Removed(Record, omit_defaults=True):
     """How a job had ended, as in `JobStatus`. With no `state`, that is no longer known."""
 
@@ -89,8 +108,33 @@ class Removed(Record, omit_defaults=True):
     exit_status: int | None = None
     failed_saves: int = 0
     work_lost: bool = False
-    submitter: JobId = ""  # this and `kin` keep a chain together, and are set only for a job that delivers
+    submitter: JobId = ""  # this and `kin` keep deliveries in order, and are set only for a job that delivers
     kin: list[tuple[int, int]] = []  # spans of ids: its other tries, and the jobs that it has submitted
+    link: RemovedLink | None = None  # if it is part of a chain
+
+    def status(self, id: JobId, seen: JobStatus | None = None) -> JobStatus:
+        """The job as it ended, with no files. `seen` is an earlier status of it."""
+        assert self.state
+        job = replace(seen or JobStatus(id=id, state=self.state, reason=None, ranks=0, incarnations=[], checkpoints=[]))
+        job.user, job.name, job.member, job.state = self.user, self.name, self.member, self.state
+        job.exit_status, job.failed_saves, job.work_lost = self.exit_status, self.failed_saves, self.work_lost
+        job.snapshot = job.checkpoint = job.lead = job.starting_lead = job.cause = None
+        job.reason = None if self.state == "completed" else "it has since been removed"
+        job.is_removed, job.partial, job.saving = True, False, False
+        if link := self.link:
+            job.submitted_at, job.submission, job.has_submitted = link.submitted_at, link.submission, link.has_submitted
+            job.rerun_of, job.cause, job.spent = link.rerun_of, link.cause, link.spent
+            if link.place and not job.call:
+                job.call = CallStatus(follows={}, command="", output="", error="", place=link.place)
+                job.call.submitter = link.submitter
+        return job
+
+
+class GetRemoved(Message):
+    """-> dict[JobId, Removed]: a page of the removed jobs of the chains that these have begun. The last is empty."""
+
+    firsts: list[JobId]
+    after: int = 0
 
 
 class Changes(Record):
@@ -261,6 +305,7 @@ Request = (
     | Withdraw
     | GetJobs
     | AwaitChange
+    | GetRemoved
     | GetStory
     | Explain
     | Cancel

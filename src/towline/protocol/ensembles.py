@@ -24,25 +24,29 @@ class Ensemble(Record):
     ends_in_s: float | None  # None once it has ended, and while there is nothing to estimate from
     behind: list[Lag] = []
     held: int = 0  # of the queued ones
+    goes_on: bool = False  # a job of a member's chain has yet to end, even if that member counts as failed
     lost_s: dict[LostTo, float] = {}  # by a member, on average. Failed and cancelled ones are left out
 
 
 def by_submission(jobs: Iterable[JobStatus]) -> list[list[JobStatus]]:
-    """The jobs of one submission have consecutive ids, and one time of submission."""
-    return [list(group) for _, group in itertools.groupby(jobs, lambda job: (job.user, job.submitted_at))]
+    """The jobs of one submission have consecutive ids."""
+    return [list(group) for _, group in itertools.groupby(jobs, lambda job: (job.submission, job.submitted_at))]
 
 
 def summarise(members: Sequence[JobStatus], now_at: float, legs: Legs | None = None) -> Ensemble:
     """Nothing shows how many legs are to come, so members that have submitted another get no estimate."""
-    first, present = members[0], list(map(legs.present, members)) if legs else members
-    has_legs = legs is not None and any(map(legs.number_of, members))
-    counts, held = (
-        dict(collections.Counter(job.state for job in present)),
-        sum(job.held and job.state == "queued" for job in present),
-    )
-    ends_in_s = None if has_legs else _ends_in_s(members, now_at)
-    behind, lost_s = lags(present), mean_lost_s(present)
-    return Ensemble(first.id, members[-1].id, first.name, first.user, counts, ends_in_s, behind, held, lost_s)
+    legs, first = legs or Legs(), members[0]
+    present = list(map(legs.present, members))
+    counts = dict(collections.Counter(job.state for job in present))
+    ensemble = Ensemble(first.id, members[-1].id, first.name, first.user, counts, None)
+    ensemble.held = sum(job.held and job.state == "queued" for job in present)
+    ensemble.goes_on = any(map(legs.goes_on, members))
+    sound = [each for each, job in zip(members, present, strict=True) if job.state not in ("failed", "cancelled")]
+    ensemble.lost_s = mean_lost_s(list(map(legs.reached, sound)))
+    ensemble.behind = lags([legs.reached(each) for each in sound if not legs.is_at_side_job(each)])
+    if not any(map(legs.may_have_legs, members)):
+        ensemble.ends_in_s = _ends_in_s(members, now_at)
+    return ensemble
 
 
 def _ran_s(job: JobStatus, now_at: float) -> float:

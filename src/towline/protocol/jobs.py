@@ -300,6 +300,9 @@ class JobStatus(Record):
     alias: str = ""  # it names the job as well as its id does
     call: CallStatus | None = None  # if another job has submitted it
     has_submitted: bool = False  # other jobs. It is not shown as ended before all of them exist
+    calls: int = 0  # how many calls of `sbatch` and `scancel` its script has made for that
+    submission: JobId = ""  # the first of the jobs that were submitted with it
+    is_removed: bool = False  # see `api.Removed`
     events: list[UserEvent] = []  # its newest signals and puts, and all that it has yet to get
     spent: TimeSpent | None = None
     last_output: LastOutput | None = None

@@ -62,12 +62,14 @@ class ScriptCopy(Record):
         return f"scripts/{self.number}"
 
 
-class ChainPlace(Record):
-    """Where a job that a script has submitted stands in its chain. The coordinator settles it at the call."""
+class ChainPlace(Record, omit_defaults=True):
+    """Where a job that a script has submitted stands in its chain. It outlasts the jobs before it. See chains.py."""
 
-    first: JobId  # the chain's first job
-    from_leg: int  # the number of the leg that it comes from, counted from 1
-    is_next_leg: bool  # or else it is a side job
+    first: JobId  # the job that a user has submitted
+    within: JobId  # the last member of an array that it comes from, or else `first`
+    number: int  # `first` has 1. It has one more than its submitter, and than any earlier leg that it waits for
+    likeness: int = 0  # greater the more its script and name are like its submitter's. 0 if nothing is
+    is_in_array: bool = False  # its call has made several members
 
 
 class QueueJob(Record, omit_defaults=True):
@@ -96,7 +98,6 @@ class QueueJob(Record, omit_defaults=True):
     exported: list[str] = []  # those of `JobSpec.env` that the queue was asked to pass on
     signal: EarlySignal | None = None
     in_turn: bool = False  # its own array has %1, so the coordinator lets each member follow the one before
-    chain: ChainPlace | None = None  # if a script has submitted it. The coordinator sets it
     array_id: JobId = ""  # that of the array's first member. The coordinator sets it
     # Set if an array's scripts may compare SLURM_JOB_ID with SLURM_ARRAY_JOB_ID. These are then equal in the first
     # member, and this tells what that member means by a dependency on that id.
@@ -115,6 +116,8 @@ class QueueJob(Record, omit_defaults=True):
     # The rest is set if another job has submitted this one, with `sbatch` or `qsub`.
     submitter: JobId = ""  # it is among `follows`, and this job starts from its final directory
     alias: str = ""  # the id that the call printed, before the job existed
+    chain: ChainPlace | None = None  # the coordinator sets it. See `coordinator/state/chains/places.py`
+    is_like_first: bool = False  # its script runs the programs of the chain's first, as one that is made from that does
     filled_for: int | None = None  # the member with templates that began its chain, if one did
     script: bytes = b""  # as it was at the call
     from_login: bool = False  # it has `Submitter.login_env` in the place of the bundle's variables

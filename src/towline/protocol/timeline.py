@@ -54,7 +54,8 @@ class JobSpan(Record, kw_only=True):
     alias: str = ""  # the id that its submitting script was given
     leg: int = 0  # its place in a chain, from 1
     first_leg: JobId = ""  # of that chain
-    is_present: bool = True  # or else another leg stands for its chain
+    first_name: str = ""  # that job's, if it is another
+    is_present: bool = True  # or else another job stands for its chain
 
 
 class Outage(Record, kw_only=True):

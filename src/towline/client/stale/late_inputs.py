@@ -326,11 +326,10 @@ async def record(session: Session, rivals: Rivals, job: JobStatus, since: float,
 
 def _forked_chains(jobs: Sequence[JobStatus]) -> list[list[JobStatus]]:
     """The ended jobs that others have submitted, by chain. If none has submitted two, all are in order."""
-    firsts, chains = dict[JobId, JobId](), defaultdict[JobId, list[JobStatus]](list)
-    for job in sorted((job for job in jobs if job.alias), key=lambda job: int(job.id)):
-        firsts[job.id] = firsts.get(job.submitter, job.submitter)
-        if job.state in ENDED and job.snapshot:
-            chains[firsts[job.id]].append(job)
+    chains = defaultdict[JobId, list[JobStatus]](list)
+    for job in sorted(jobs, key=lambda job: int(job.id)):
+        if job.call and job.state in ENDED and job.snapshot:
+            chains[job.call.place.first].append(job)
     return [chain for chain in chains.values() if len({job.submitter for job in chain}) < len(chain)]
 
 

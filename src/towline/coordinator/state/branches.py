@@ -37,7 +37,7 @@ def specs_for(context: Context, parent: JobId, own: JobSpec, request: api.Branch
             " Submit the spin-up with --writes instead"
         )
     common = replace(own, name=request.name, members_at_once=request.members_at_once, replaces_deliveries_of=[])
-    common.queue = own.queue and replace(own.queue, alias="", array_id="", in_turn=False)
+    common.queue = own.queue and replace(own.queue, alias="", array_id="", in_turn=False, chain=None)
     common.sites = [site for site in own.sites if site in context.deployment.sites] or own.sites
     specs, users = [], {(each.site, each.directory): f"job {parent}" for each in own.deliveries}
     for index, member in enumerate(request.members):

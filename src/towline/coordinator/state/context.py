@@ -12,6 +12,7 @@ from towline.coordinator.state.tables import Tables
 from towline.protocol.base import JobId, PilotId
 from towline.protocol.deployment import Deployment
 from towline.protocol.jobs import StoryLine
+from towline.protocol.queue_job import ChainPlace
 from towline.scheduler.core import Scheduler
 from towline.scheduler.events import Event
 
@@ -57,6 +58,7 @@ class Context:
         # The running pilots that this leader has had no word of, with the last time at which they surely lived.
         self.unseen_pilots: dict[PilotId, float] = {}
         self.changed_in: dict[JobId, int] = {}  # the sequence number of each job's last change
+        self.earlier_places: dict[JobId, ChainPlace] = {}  # see `chains/places.py`
         self._changed_jobs: dict[JobId, None] = {}
         self._promised_jobs: set[JobId] = set()
         self._instructions: list[Instruction] = []

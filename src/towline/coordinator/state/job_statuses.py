@@ -6,10 +6,12 @@ from typing import Any
 
 from towline.batch.variables import file_name, known_id
 from towline.coordinator.state import job_states as states
+from towline.coordinator.state.chains.places import place_of
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.lifecycle import Lifecycle
 from towline.coordinator.state.machine import timesheets
 from towline.coordinator.state.records import Job
+from towline.coordinator.state.removals import first_submitted_with
 from towline.coordinator.state.storage.replication import Replication
 from towline.protocol import waits
 from towline.protocol.call_status import CallStatus
@@ -39,7 +41,7 @@ class JobStatuses:
         return self._by_state[type(job.state)](job, job.state)
 
     def _call_of(self, job: Job, spec: JobSpec) -> CallStatus | None:
-        if not ((queue := spec.queue) and queue.alias):
+        if not ((queue := spec.queue) and (place := place_of(self._context, job.id))):
             return None
 
         def path(pattern: str) -> str:
@@ -52,7 +54,9 @@ class JobStatuses:
         is_same = before and before.alias == queue.alias and before.follows == queue.follows
         follows = None if is_same else queue.follows
         output, error = path(queue.output), path(queue.error)
-        return CallStatus(follows=follows, command=queue.command, output=output, error=error, submitter=queue.submitter)
+        return CallStatus(
+            follows=follows, command=queue.command, output=output, error=error, place=place, submitter=queue.submitter
+        )
 
     def status(self, job: Job) -> JobStatus:
         spec, stored = self._context.tables.specs[job.id], self._replication.stored
@@ -91,6 +95,8 @@ class JobStatuses:
             events=job.events,
             moves=timesheets.moves(job),
             has_submitted=job.calls_taken > 0,
+            calls=job.calls_taken,
+            submission=first_submitted_with(self._context.tables, job),
         )
         if job.kept:
             status.snapshot = status.checkpoint = stored(job.kept[-1].root)

@@ -18,7 +18,7 @@ from towline.protocol.store import DiskAge, Halt
 from towline.protocol.transfers import Urgency
 from towline.protocol.user_events import Position, UserEvent
 
-RECORDS_VERSION = 4
+RECORDS_VERSION = 5
 MAX_HISTORY = 1000  # incarnations, and checkpoints, that a job's status lists
 MAX_HOSTS_LISTED = 2000  # beyond so many, its older incarnations no longer list their nodes
 

@@ -9,11 +9,13 @@ from towline.coordinator.state.committed_statuses import CommittedStatuses
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.incarnations import Active, Incarnations, span_of
 from towline.coordinator.state.records import Pilot
+from towline.coordinator.state.removals import removed_from_chains
 from towline.coordinator.state.sizes import SIZES
 from towline.coordinator.state.tables import Tables
 from towline.coordinator.state.traffic import Traffic
 from towline.coordinator.state.turns import Turns, map_in_turns
 from towline.protocol.base import JobId
+from towline.protocol.chains import place_of
 from towline.protocol.ensembles import Ensemble, by_submission, summarise
 from towline.protocol.identity import Identity
 from towline.protocol.jobs import JobStatus
@@ -48,17 +50,21 @@ def timeline(
         )
 
     def ensemble(members: list[JobStatus]) -> Ensemble | None:
-        is_whole = total <= MAX_TIMELINE_JOBS or len(members) == _size_of_array(tables, members[0].id)
+        kept = [job.id for job in members if not job.is_removed]
+        is_whole = total <= MAX_TIMELINE_JOBS or not kept or len(kept) == _size_of_array(tables, kept[0])
         return summarise(members, context.unix_s, legs) if is_whole else None
 
     statuses = yield from committed.statuses((yield from _choose_jobs(tables, visible)))
-    jobs = {job.id: job for job in statuses if shown(job.ended_at)}
+    firsts = {place_of(job).first for job in statuses if job.call or job.has_submitted}
+    removed = [end.status(name) for name, end in removed_from_chains(tables, who, firsts).items()]
+    legs = Legs([*removed, *statuses])
+    jobs = {job.id: job for job in (*statuses, *filter(legs.has_row, removed)) if shown(job.ended_at)}
     pilots = [pilot for table in (tables.past_pilots, tables.pilots) for pilot in table.values()]
     pilots = [pilot for pilot in pilots if pilot.started_at is not None and shown(pilot.ended_at)]
     runs: list[RunSpan | Active] = [*tables.spans.values(), *incarnations.active.values()]
     starts = [*(job.submitted_at for job in jobs.values()), *(pilot.requested_at for pilot in pilots)]
-    origin, legs = min(starts, default=context.unix_s), Legs(statuses)
-    arrays = [each for each in by_submission(itertools.filterfalse(legs.is_later, statuses)) if len(each) > 1]
+    origin = min(starts, default=context.unix_s)
+    arrays = [each for each in by_submission(legs.firsts) if len(each) > 1]
     sites = {n: s.node_limit * s.slots_per_node for n, s in context.deployment.sites.items() if s.agents}
     return Timeline(
         title=context.deployment.name + f" ({len(statuses):,} of {total:,} jobs)" * (total > MAX_TIMELINE_JOBS),
@@ -101,6 +107,7 @@ def _size_of_array(tables: Tables, member: JobId) -> int:
 
 
 def _job_span(job: JobStatus, origin: float, legs: Legs) -> JobSpan:
+    first = legs.first_of(job)
     return JobSpan(
         id=job.id,
         name=job.name,
@@ -109,16 +116,17 @@ def _job_span(job: JobStatus, origin: float, legs: Legs) -> JobSpan:
         state=job.state,
         submitted_s=job.submitted_at - origin,
         ended_s=_since(job.ended_at, origin),
-        member=legs.first_of(job).member,
+        member=first.member,
         reason=job.reason and in_one_line(job.reason),
         slowdown=job.slowdown,
-        spent=job.spent,
+        spent=legs.summed(job).spent if legs.has_row(job) else job.spent,
         last_output=job.last_output,
         moves=job.moves,
         alias=job.alias,
         leg=legs.number_of(job),
-        first_leg=legs.first_of(job).id if legs.is_later(job) else "",
-        is_present=legs.present(job).id == job.id,
+        first_leg=first.id if first.id != job.id else "",
+        first_name=first.name if first.name != job.name else "",
+        is_present=legs.has_row(job),
     )
 
 

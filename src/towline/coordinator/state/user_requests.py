@@ -17,7 +17,7 @@ from towline.coordinator.state.lifecycle import Lifecycle
 from towline.coordinator.state.machine import events
 from towline.coordinator.state.nodes.agents import Agents
 from towline.coordinator.state.records import Job
-from towline.coordinator.state.removals import forget_old_removals, note_removal
+from towline.coordinator.state.removals import forget_old_removals, keep_places_around, note_removal, page_of_removed
 from towline.coordinator.state.storage.replication import Replication
 from towline.coordinator.state.storage.retention import Retention, submission_name
 from towline.coordinator.state.story import read_story
@@ -101,6 +101,8 @@ class UserRequests:
                 return take_turn(self.committed_statuses.statuses_of_all(who, request.ids))
             case api.AwaitChange():
                 return take_turn(self.committed_statuses.changes(who, request))
+            case api.GetRemoved():
+                return page_of_removed(self.context.tables, who, request)
             case api.GetStory():
                 return read_story(self.context.tables, self._find_one(who, request.id))
             case api.Explain():
@@ -305,6 +307,7 @@ class UserRequests:
             self.lifecycle.dependencies.refuse_removal(job)
             if job.holds_slots:
                 raise Refusal(f"the ranks of job {job.id} are still being stopped; try again shortly", "busy")
+        keep_places_around(self.context, jobs)
         for side in side_jobs_to_keep(self.context, jobs):
             tables.removed_side_jobs.put(side.job.id, side)
         for job in jobs:

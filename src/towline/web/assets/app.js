@@ -154,7 +154,7 @@ function matchingJobs() {
     const waits = ["queued", "paused"].includes(job.state) ? "waiting" : "";
     const last = runsByJob.get(job.id)?.reduce((newest, run) => run.epoch > newest.epoch ? run : newest);
     const where = `${whereOrWhy(job)} ${job.ended_s !== null && last ? placedAt(last).join(" ") : ""}`;
-    return `${job.name} ${job.user} ${job.state} ${waits} ${job.lag ? "behind" : ""} ${where}`.toLowerCase();
+    return `${job.name} ${job.first_name ?? ""} ${job.user} ${job.state} ${waits} ${job.lag ? "behind" : ""} ${where}`.toLowerCase();
   };
   const compare = (a, b) => (a > b) - (a < b);
   return [...jobs.values()].filter(job => matches(job, textOf))
@@ -177,7 +177,7 @@ function showJobs() {
 }
 
 function showEnsembles() {
-  const isGoing = ({counts}) => STATES.slice(0, 4).some(state => counts[state]);
+  const isGoing = ({counts, goes_on}) => goes_on || STATES.slice(0, 4).some(state => counts[state]);
   const newest = timeline.ensembles.toReversed(), going = newest.filter(isGoing);
   const ended = newest.filter(each => !isGoing(each)).slice(0, Math.max(0, MOST_ENSEMBLES - going.length));
   const end = ({ends_in_s, held}) => held ? `not while ${counted(held, "member")} ${held === 1 ? "is" : "are"} held`

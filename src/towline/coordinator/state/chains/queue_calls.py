@@ -12,6 +12,7 @@ from collections.abc import Collection, Iterator, Sequence
 from msgspec.structs import replace
 
 from towline.coordinator.state.catalog import Catalog, Label
+from towline.coordinator.state.chains.places import place_for
 from towline.coordinator.state.chains.recounts import Recounts
 from towline.coordinator.state.chains.repeated_calls import EarlierCalls
 from towline.coordinator.state.context import Context, Transition
@@ -191,6 +192,7 @@ class QueueCalls:
             others = (each for each in self._namesakes(job, spec.name) if not isinstance(each.state, Ended))
             spec.queue.only_after = sorted({each.id for each in others}.difference(follows), key=int)
             spec.needs += spec.queue.only_after
+        spec.queue.chain = place_for(context, spec, is_in_array=len(call.members) > 1)
         specs = [replace(spec, member=member) for member in call.members] or [spec]
         try:
             self._submissions.check(job.user, specs)
