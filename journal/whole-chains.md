@@ -15,6 +15,8 @@ A leg is told by the shape of the chain before its name, since legs are often na
 
 `status` and the web page use the same rule (`protocol/legs.py`), and show one row for a chain. They also take all of a job's namesakes for legs, since a script may queue them at once, and never a member of an array that it has submitted.
 
+[A later design](chain-places.md) has replaced these rules for telling a leg.
+
 **Not done.** A chain that ends in several jobs takes a `fetch` for each. One whose first leg has been removed drops out of its array's count, since nothing then ties it to the array.
 
 The tests that step through a chain leg by leg now say `--no-chain`, and are otherwise unchanged.

@@ -11,6 +11,7 @@ from towline.coordinator.state.job_states import Queued
 from towline.coordinator.state.records import Job
 from towline.coordinator.state.tables import Tables
 from towline.coordinator.state.timelines import _job_span
+from towline.protocol.api import Removed
 from towline.protocol.call_status import CallStatus
 from towline.protocol.chains import Chains
 from towline.protocol.ensembles import by_submission, summarise
@@ -166,3 +167,8 @@ def test_a_members_time_is_that_of_all_its_legs_and_no_second_counts_twice(jobs)
     assert jobs.ensembles()[0].lost_s == {"outage": 40, "needs": 2, "held": 28}
     shown = _job_span(held, 0, Legs(jobs)).spent
     assert (shown.age_s, shown.work_s, shown.now) == (160, 90, "held")
+
+
+def test_a_removed_job_reads_as_it_ended_whatever_else_its_record_has():
+    job = Removed(name="gyre", state="completed", exit_status=0, submitter="1", kin=[(3, 4)]).status("2")
+    assert (job.id, job.name, job.state, job.exit_status, job.snapshot) == ("2", "gyre", "completed", 0, None)
