@@ -8,6 +8,8 @@ from collections import defaultdict
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from towline.client.fetching import branch_writes
 from towline.client.fetching.destination import Fetch, Part, write_job
 from towline.client.fetching.following import Chain
