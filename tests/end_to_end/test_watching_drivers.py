@@ -5,6 +5,7 @@ import subprocess
 from tests.support.command import towline  # noqa: F401
 from tests.support.lab import wait_until
 from towline.client.workflows.ledger import Ledger
+from towline.net.handshake import WIRE_VERSION
 
 
 def test_the_files_of_members_and_of_next_legs_come_unasked_and_the_watcher_then_ends(towline, tmp_path):  # noqa: F811
@@ -32,6 +33,14 @@ def test_the_files_of_members_and_of_next_legs_come_unasked_and_the_watcher_then
             return is_free
 
     wait_until(has_no_watcher)
+
+
+def test_a_watcher_that_an_earlier_release_has_left_keeps_no_new_one_out(tmp_path, monkeypatch):
+    ledger = Ledger(tmp_path)
+    with ledger.watching() as first, ledger.watching() as second:
+        monkeypatch.setattr("towline.client.workflows.ledger.WIRE_VERSION", WIRE_VERSION + 1)
+        with ledger.watching() as of_next_release:
+            assert (first, second, of_next_release) == (True, False, True)
 
 
 def test_the_watcher_gives_way_to_stand_ins_and_holds_none_up_for_ever(tmp_path):

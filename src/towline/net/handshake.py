@@ -29,7 +29,7 @@ from towline.protocol.transfers import Bulk
 
 log = logging.getLogger(__name__)
 
-WIRE_VERSION = 5  # a release that changes any message raises it, and ends that differ in it refuse each other
+WIRE_VERSION = 6  # a release that changes any message raises it, and ends that differ in it refuse each other
 _MAX_FLIGHT_BYTES = 8192
 _MAX_TRUSTED_FLIGHT_BYTES = 65535
 _KEY_BYTES = 32

@@ -13,6 +13,7 @@ import msgspec
 from towline.batch.tables import Row
 from towline.client.workflows.identity import Identity, Presence, presence_of
 from towline.host.disk import replace_file
+from towline.net.handshake import WIRE_VERSION
 from towline.protocol.base import JobId, Record
 from towline.protocol.jobs import JobStatus
 from towline.protocol.versions import decode_versioned
@@ -119,8 +120,8 @@ class Ledger:
         return self._locked(fcntl.F_OFD_SETLKW, fcntl.F_WRLCK, [0], 1, "cursor-lock")
 
     def watching(self) -> contextlib.AbstractContextManager[bool]:
-        """Yields False if a watcher runs."""
-        return self._locked(fcntl.F_OFD_SETLK, fcntl.F_WRLCK, [0], 1, "watcher-lock")
+        """Yields False if a watcher of this release runs. No coordinator answers one of another release."""
+        return self._locked(fcntl.F_OFD_SETLK, fcntl.F_WRLCK, [WIRE_VERSION], 1, "watcher-lock")
 
     def watchers_turn(self) -> contextlib.AbstractContextManager[bool]:
         """Yields False if anybody is `without_watcher`."""
