@@ -8,6 +8,8 @@ import socket
 from collections.abc import Iterator
 from pathlib import Path
 
+from towline.net.host_names import look_up
+
 UNIX = "unix:"
 _BACKLOG = 4096
 _SEND_AGAIN_S = 0.002
@@ -31,8 +33,7 @@ async def connect(address: str, base: Path, *, bursts: bool = False) -> socket.s
         with short_path(base / address.removeprefix(UNIX)) as path, _guarded(socket.AF_UNIX) as sock:
             sock.connect(path)  # completes or fails at once
             return sock
-    host, port = split_address(address)
-    family, _, _, _, target = (await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM))[0]
+    family, target = await look_up(*split_address(address))
     with _guarded(family) as sock:
         if bursts:
             favour_bursts(sock)
