@@ -35,6 +35,7 @@ class MemberStatus(Record):
     partner: int | None = None  # while waiting: its disk says that it and this replica were the only members
     is_firsthand: bool = False  # while waiting: that member ran in this very process, so the disk is no older copy
     misses: list[int] = []  # while voting: the replicas that it takes to be gone for long
+    unreached: list[int] = []  # the replicas that it cannot reach through the gateways: see `routes.py`
     leads_etcd: bool = False
     quota_bytes: int | None = None  # of its member
     busy_s: float = 0.0  # the longest that its own work has lately kept it from answering

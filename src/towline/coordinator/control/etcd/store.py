@@ -25,6 +25,7 @@ from towline.coordinator.control.etcd.member import Member
 from towline.coordinator.control.etcd.peers import ANSWER_LIMIT_S, POLL_EVERY_S, Admit, Consent, GetStanding, Promote
 from towline.coordinator.control.etcd.process import find_etcd, quota_bytes
 from towline.coordinator.control.etcd.room import RECORDS_SHARE
+from towline.coordinator.control.etcd.routes import Routes, is_parted
 from towline.coordinator.control.etcd.term import EtcdTerm
 from towline.coordinator.control.etcd.writes import settled_head, write
 from towline.host.clock import now_s
@@ -51,6 +52,7 @@ class EtcdStore:
         self._config = network.deployment.coordinators[index]
         self._directory = network.home.resolve(self._config.path) / "etcd"
         self._member = Member(network, index, self._directory)
+        self._routes = Routes(network)
         self._term: EtcdTerm | None = None
         self._claiming = False
         self._busy_spells: deque[tuple[float, float]] = deque(maxlen=100)  # when each ended, and its length
@@ -78,7 +80,8 @@ class EtcdStore:
         except BlockingIOError:
             raise Refusal(f"another coordinator is using {self._directory}") from None
         self._stack.enter_context(await self._network.listen(str(self._config.etcd_client), self._serve))
-        runs = (self._member.run(), self._note_busy_spells(), *(peer.watch() for peer in self._member.peers))
+        runs = [self._member.run(), self._note_busy_spells(), self._resign_if_parted()]
+        runs += [run for peer in self._member.peers for run in (peer.watch(), self._routes.watch(peer.index))]
         self._tasks = [watched(asyncio.create_task(run)) for run in runs]
 
     async def close(self) -> None:
@@ -95,6 +98,18 @@ class EtcdStore:
             length_s = min(now_s() - began_s, (time.process_time() - worked_s) / _LEAST_SHARE_OF_A_CORE)
             if length_s > ANSWER_LIMIT_S:
                 self._busy_spells.append((now_s(), length_s))
+
+    async def _resign_if_parted(self) -> None:
+        while True:
+            await asyncio.sleep(POLL_EVERY_S)
+            if self._term and self._term.holds and self._is_parted():
+                log.warning("the other sites cannot be reached through this site's gateways, so another is to lead")
+                await self._term.resign()
+
+    def _is_parted(self) -> bool:
+        statuses = ((peer.index, peer.status) for peer in self._member.peers)
+        others = {index: status.unreached for index, status in statuses if status and status.state == "voting"}
+        return is_parted(self._index, self._routes.unreached, others, majority(self._network.deployment))
 
     @property
     def _busy_s(self) -> float:
@@ -124,6 +139,7 @@ class EtcdStore:
             return replace(
                 self._member.status,
                 leads=leads,
+                unreached=sorted(self._routes.unreached),
                 hears_leader=hears_leader,
                 quota_bytes=quota_bytes(),
                 busy_s=self._busy_s,
@@ -176,7 +192,7 @@ class EtcdStore:
     async def _campaign_with(self, following: Following, above: int) -> EtcdTerm:
         etcd, vacant_since_s = following.etcd, now_s()
         while self._member.etcd is etcd:
-            if self._someone_leads():
+            if self._someone_leads() or self._is_parted():
                 vacant_since_s = now_s()
             elif following.is_warm and now_s() - vacant_since_s >= self._wait_before_claim_s():
                 with contextlib.suppress(EtcdError):
