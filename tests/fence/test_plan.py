@@ -7,6 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from towline.embedded import describe_local
+from towline.host.private_places import note_node_path
+from towline.pilot.directories import account_directory
 from towline.pilot.fence.plan import UNSEEN, Access, make_users_folders, plan_for
 from towline.store.server.daemon import open_store
 
@@ -60,6 +62,23 @@ def test_a_linked_folder_opens_no_private_place(site, target):
     site.config.writable = [f"{site.folder('results')}/{{user}}"]
     (link := site.disk / "results/ann").symlink_to(site.folder(target))
     assert site.access(link) != [Access.WRITE]
+
+
+def test_another_sites_folders_of_users_and_pilots_are_closed_unless_this_site_lists_them(site):
+    users, pilots = site.folder("users"), site.folder("pilots")
+    site.home.deployment.sites["b"] = replace(site.config, writable=[f"{users}/{{user}}"], node_path=f"{pilots}/$JOB")
+    paths = site.folder("users/ann"), site.folder("users/bob"), site.folder("pilots/7")
+    assert site.access(*paths) == [Access.READ, Access.HIDDEN, Access.HIDDEN]
+    site.config.readable = [*site.config.readable, str(users), str(pilots)]
+    assert site.access(*paths) == [Access.READ] * 3
+
+
+@pytest.mark.parametrize(("former", "expanded"), [("old", "old"), ("old/$JOB", "old/7")])
+def test_a_former_node_path_stays_closed(site, former, expanded):
+    site.config.node_path = f"{site.disk}/{former}"
+    note_node_path(site.home, "a")
+    site.config.node_path = str(site.folder("new"))
+    assert site.access(account_directory(site.folder(expanded)) / "job")[0] in UNSEEN
 
 
 def test_a_root_that_is_not_mounted_is_not_made(site):

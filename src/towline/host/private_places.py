@@ -12,7 +12,7 @@ from towline.host.disk import replace_file
 from towline.host.home import Home
 from towline.protocol.software import KEYS_PATH
 
-_DATA_NOTES = "data-folders"
+_DATA_NOTES, _NODE_PATH_NOTES = "data-folders", "node-paths"
 _TOWLINES_IN_A_HOME = (".towline", ".local/state/towline")
 _VARIABLES_THAT_NAME_KEYS = (
     *("SSH_AUTH_SOCK", "KRB5CCNAME", "X509_USER_PROXY", "BEARER_TOKEN_FILE", "XDG_RUNTIME_DIR"),
@@ -39,13 +39,34 @@ def towlines_homes(home: Home) -> list[Home]:
     return [home, *(other for other in others if os.path.exists(other.file))]
 
 
-def note_data_folder(home: Home, sign: Path) -> None:
-    """The folder that holds `sign` stays private while that is there, also once no daemon has it for its `path`."""
-    note = home.path / _DATA_NOTES / hashlib.sha256(bytes(sign)).hexdigest()[:16]
+def _note(home: Home, kind: str, text: bytes) -> None:
+    note = home.path / kind / hashlib.sha256(text).hexdigest()[:16]
     with contextlib.suppress(OSError):  # a daemon must start on a full disk too, and its next start makes up for it
         if not note.exists():
             note.parent.mkdir(mode=0o700, exist_ok=True)
-            replace_file(note, bytes(sign))
+            replace_file(note, text)
+
+
+def _noted(home: Home, kind: str) -> Iterator[str]:
+    for note in home.path.glob(f"{kind}/[!.]*"):
+        with contextlib.suppress(OSError):
+            yield os.fsdecode(note.read_bytes())
+
+
+def note_data_folder(home: Home, sign: Path) -> None:
+    """The folder that holds `sign` stays private while that is there, also once no daemon has it for its `path`."""
+    _note(home, _DATA_NOTES, bytes(sign))
+
+
+def note_node_path(home: Home, site: str) -> None:
+    """A pilot keeps its folder after the site has been given another."""
+    _note(home, _NODE_PATH_NOTES, os.fsencode(home.deployment.sites[site].node_path))
+
+
+def node_paths(home: Home) -> set[str]:
+    """Each `node_path` that a site has or has had, as it was written."""
+    former = (path for each in towlines_homes(home) for path in _noted(each, _NODE_PATH_NOTES))
+    return {*former, *(site.node_path for site in home.deployment.sites.values())}
 
 
 def towlines_data(home: Home) -> Iterator[Path]:
@@ -56,10 +77,7 @@ def towlines_data(home: Home) -> Iterator[Path]:
     ]
     for each in towlines_homes(home):
         yield from (each.credentials, each.path / "logs", *map(each.resolve, paths))
-        for note in each.path.glob(f"{_DATA_NOTES}/[!.]*"):
-            with contextlib.suppress(OSError):
-                if (sign := Path(os.fsdecode(note.read_bytes()))).exists():
-                    yield sign.parent
+        yield from (Path(sign).parent for sign in _noted(each, _DATA_NOTES) if os.path.exists(sign))
 
 
 def keys_of_account() -> Iterator[str | Path]:

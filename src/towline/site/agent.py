@@ -14,6 +14,7 @@ import secrets
 from towline.host.clock import now_s
 from towline.host.daemon import run_daemon
 from towline.host.home import Home
+from towline.host.private_places import note_node_path
 from towline.host.sightings import Sightings
 from towline.host.tasks import watched
 from towline.host.turns import Turns
@@ -209,6 +210,7 @@ def _refuse(_: Channel, __: Join) -> None:
 
 
 async def serve(home: Home, site: str, index: int) -> None:
+    note_node_path(home, site)  # the nodes may be unable to write there
     await Agent(home, site, index).run()
 
 

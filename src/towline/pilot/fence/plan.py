@@ -12,7 +12,7 @@ from pathlib import Path
 import towline
 from towline.host.home import Home
 from towline.host.mpich import library_dirs
-from towline.host.private_places import account_homes, keys_of_account, towlines_data, towlines_homes
+from towline.host.private_places import account_homes, keys_of_account, node_paths, towlines_data, towlines_homes
 from towline.pilot.directories import MEMORY_PATH, account_name
 from towline.protocol.deployment import USER_FIELD
 from towline.store.tree import MAX_LINKS, is_within
@@ -151,9 +151,8 @@ class Plan:
 def _nodes_data(home: Home) -> Iterator[Path]:
     """Of all sites, since one machine or one file system may serve several."""
     yield MEMORY_PATH / account_name()
-    for each in towlines_homes(home):
-        for site in home.deployment.sites.values():
-            yield each.resolve(os.path.expandvars(site.node_path)) / account_name()
+    for path in node_paths(home):
+        yield from (each.resolve(os.path.expandvars(path)) / account_name() for each in towlines_homes(home))
 
 
 def _beside_other_pilots(home: Home, node_path: str) -> Iterator[Path]:
@@ -229,13 +228,17 @@ def plan_for(home: Home, site: str, user: str, own: Mapping[Path, Access], kept_
     config, sites, plan = home.deployment.sites[site], home.deployment.sites.values(), Plan()
     roots = [root for each in sites for root in each.deliver_roots]
     holders = _real(home.resolve(path).parent for path in roots + config.writable if path.endswith(USER_FIELD))
+    # One file system may serve several sites.
+    writable_elsewhere = [path for each in sites if each is not config for path in each.writable]
+    others_holders = _real(home.resolve(path).parent for path in writable_elsewhere if path.endswith(USER_FIELD))
+    beside_pilots = _real(each for path in node_paths(home) for each in _beside_other_pilots(home, path))
     private = _real([*_SERVICES, *(each.path for each in towlines_homes(home))])
 
     def users_folders(paths: list[str]) -> list[Path]:
         folders = (home.resolve(path.replace(USER_FIELD, user)) for path in paths if path.endswith(USER_FIELD))
-        return [folder for folder in folders if _may_be_shown(folder, holders, private)]
+        return [folder for folder in folders if _may_be_shown(folder, holders | others_holders, private)]
 
-    readable = [*map(home.resolve, config.readable), *users_folders(config.deliver_roots)]
+    readable = [*map(home.resolve, config.readable), *users_folders(config.deliver_roots + writable_elsewhere)]
     writable = [home.resolve(path) for path in config.writable if not path.endswith(USER_FIELD)]
     writable += users_folders(config.writable)
     kept = []
@@ -253,7 +256,7 @@ def plan_for(home: Home, site: str, user: str, own: Mapping[Path, Access], kept_
     else:
         shared_roots = {root for root in shared_roots if not _lies_in(root, homes | temporary)}
     # These give way where the site lists the very same directory.
-    by_default = shared_roots | _linked_folders(holders) | private
+    by_default = shared_roots | others_holders | beside_pilots | _linked_folders(holders | others_holders) | private
     plan.hide(by_default - _real([*readable, *writable, *kept]))
 
     plan.show([*_NAME_SERVICES, *_KERNELS_SETTINGS, *_software(), *readable])

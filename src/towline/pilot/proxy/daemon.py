@@ -20,6 +20,7 @@ from towline.host.daemon import exit_now, raise_file_limit
 from towline.host.heap import fit_address_space_limit
 from towline.host.home import Home
 from towline.host.log import log_to_stderr
+from towline.host.private_places import note_node_path
 from towline.host.resources import IN_MEMORY, core_count, file_system, memory_limit_bytes
 from towline.host.sightings import Sightings
 from towline.host.tasks import watched
@@ -101,6 +102,7 @@ async def serve(args: argparse.Namespace) -> None:
     async with contextlib.AsyncExitStack() as stack:
         trial_fence = asyncio.ensure_future(why_no_fence())
         choice = asyncio.ensure_future(choose_network(site.network))
+        note_node_path(home, args.site)
         parents = [MEMORY_PATH, home.resolve(os.path.expandvars(site.node_path))]
         directories = NodeDirectories(parents, may_be_sick=not isinstance(site.provider, LocalConfig))
         stack.callback(directories.remove)
