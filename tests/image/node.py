@@ -12,6 +12,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from tests.support.memory_store import MemoryStore
+from towline.pilot.accounts.descriptors import JobDescriptors
+from towline.pilot.accounts.memory import JobMemory, NodeMemory
 from towline.pilot.cells import NodeCells
 from towline.pilot.contracts import NodeContext, Stdio
 from towline.pilot.fence import NoFence
@@ -61,6 +63,8 @@ class Job:
     checkpoint: str = "process"
     store: MemoryStore = field(default_factory=MemoryStore)
     processes: Processes | None = None
+    memory: NodeMemory = field(default_factory=NodeMemory)
+    asked_bytes: int = 0
     broken: list = field(default_factory=list)
 
     def __post_init__(self):
@@ -68,6 +72,7 @@ class Job:
         self.inputs.mkdir()
         self.bundle_source.mkdir()
         self.printed, self._outputs, self._node = {}, {}, None
+        self._entries = contextlib.ExitStack()
 
     async def _new_node(self, files):
         await self.close()
@@ -93,7 +98,9 @@ class Job:
             | {"run_dir": (run_dir := RunPath(self.run_dir))}
             | {"page": NodePage(run_dir), "reader": self.store, "break_off": self.broken.append}
             | {"fence": NoFence(), "cells": NodeCells()}
+            | {"descriptors": JobDescriptors(), "memory": JobMemory(self.memory, self.asked_bytes)}
         )
+        self._entries.enter_context(self.memory.hosting(context.memory))
         self.processes = Processes(context, {"work": self.work, "bundle": self.bundle})
 
     @contextlib.contextmanager
@@ -188,6 +195,7 @@ class Job:
         if self.processes:
             await self.processes.close()
             self.processes = None
+            self._entries.close()
             for fd in self._outputs.values():
                 asyncio.get_running_loop().remove_reader(fd)
                 os.close(fd)

@@ -12,6 +12,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from towline.pilot.accounts import memory
 from towline.pilot.contracts import CannotCut
 from towline.pilot.image import buffers
 from towline.pilot.image.packing import unpack
@@ -90,7 +91,7 @@ async def test_zero_unchanged_and_library_pages_are_not_stored_again(job, stay_p
 
 
 async def test_ranks_stay_parked_until_stored_when_memory_is_short(job, monkeypatch):
-    monkeypatch.setattr(buffers, "spare_bytes", lambda: MB)
+    monkeypatch.setattr(memory, "spare_bytes", lambda: MB)
     await job.start(sys.executable, "-c", COUNTER)
     await job.until_printed("3\n")
     await job.processes.park()
@@ -107,7 +108,7 @@ async def test_ranks_stay_parked_until_stored_when_memory_is_short(job, monkeypa
 def leave_room_for(monkeypatch, job, share):
     """The node can spare this share of what the buffers lack now."""
     ranks_bytes = sum(map(own_bytes, job.processes.pids().values()))
-    monkeypatch.setattr(buffers, "spare_bytes", lambda: int((0.5 + share) * ranks_bytes))
+    monkeypatch.setattr(job.memory, "lendable_bytes", lambda: int(share * ranks_bytes))
 
 
 async def test_ranks_stay_parked_only_for_what_does_not_fit(job, monkeypatch):
@@ -154,7 +155,7 @@ async def test_buffers_that_were_allocated_ahead_hold_the_memory_of_the_cut(job,
     for rank in range(2):
         await job.until_printed("changed", rank)
     if meanwhile == "memory runs short":
-        monkeypatch.setattr(buffers, "spare_bytes", lambda: MB)
+        monkeypatch.setattr(memory, "spare_bytes", lambda: MB)
     await job.restore(await job.cut())
     job.go_on()
     assert [await job.output(rank) for rank in range(2)] == ["ready\nchanged\nTrue\n"] * 2

@@ -78,7 +78,7 @@ class Run:
         number = next(self._cuts)
         self.nodes[0].order(TakeCut(incarnation=self.incarnation, cut=number, **options))
         answer = await self.report(CutStored | CutFailed, lambda report: report.cut == number)
-        assert isinstance(answer, CutStored), answer
+        assert isinstance(answer, CutStored), str(answer)
         return Stored(root=answer.root, sites=answer.sites)
 
     async def stop(self):

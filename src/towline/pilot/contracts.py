@@ -23,6 +23,8 @@ from typing import Protocol, runtime_checkable
 
 from towline.host.home import Home
 from towline.net.link import Link
+from towline.pilot.accounts.descriptors import JobDescriptors
+from towline.pilot.accounts.memory import JobMemory
 from towline.pilot.cells import NodeCells
 from towline.pilot.fence import NoFence
 from towline.pilot.page import NodePage
@@ -110,6 +112,8 @@ class NodeContext:
     cells: NodeCells = field(default_factory=NodeCells)
     need_whole_cells: Callable[[str], None] = lambda text: None  # like `break_off`. The text says what a rank has done
     looks: list[Look] = field(default_factory=list)  # what this node has seen of the submitter's machine. It only grows
+    descriptors: JobDescriptors = field(default_factory=JobDescriptors)
+    memory: JobMemory = field(default_factory=JobMemory)
 
     @cached_property
     def tree(self) -> GangTree:

@@ -2,10 +2,12 @@
 
 import contextlib
 import mmap
+import re
 from collections.abc import Iterator
 from pathlib import Path
 
 _RANK_OOM_SCORE = 500
+_SIZES = re.compile(rb"VmHWM:\s*(\d+) kB\nVmRSS:\s*(\d+) kB\nRssAnon:\s*(\d+)")
 
 
 def family(pid: int) -> Iterator[int]:
@@ -23,6 +25,15 @@ def own_bytes(pid: int) -> int:
     except OSError:
         return 0
     return (int(resident) - int(shared)) * mmap.PAGESIZE
+
+
+def own_and_freed_bytes(pid: int) -> tuple[int, int]:
+    """The second is how far its resident memory lies below its peak."""
+    with contextlib.suppress(OSError), open(f"/proc/{pid}/status", "rb", buffering=0) as status:
+        if found := _SIZES.search(status.read()):
+            peak, resident, own = (int(size) << 10 for size in found.groups())
+            return own, peak - resident
+    return 0, 0
 
 
 def resident_bytes(pid: int) -> int:

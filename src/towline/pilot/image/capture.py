@@ -7,12 +7,10 @@ import struct
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
-from towline.pilot.cells import NodeCells
 from towline.pilot.contracts import CannotCut, NodeContext
 from towline.pilot.files.errors import readable
 from towline.pilot.image import copies, event_files
 from towline.pilot.image.address_space import AddressSpace, MappedFiles
-from towline.pilot.image.cell_memory import Identity
 from towline.pilot.image.clocks import RankClocks
 from towline.pilot.image.isolation import Isolation
 from towline.pilot.image.limits import read_limits
@@ -181,6 +179,7 @@ def capture_rank(
     image.files, image.pipes, image.sockets = captured.files.files, captured.files.pipes, captured.files.sockets.ends
     image.memfd_names, image.memfd_seals = captured.files.memfd_names, captured.files.memfd_seals
     captured.files.name_shared_memory(image, node.made_in_shared_memory.get(captured.rank, ()))
+    image.unnamed = [None] * len(captured.files.unnamed)  # until their contents are stored
 
 
 def _is_the_program(pid: int, tree: Sequence[int]) -> bool:
@@ -265,20 +264,3 @@ def check_mapped_files(ranks: Sequence[CapturedRank], context: NodeContext) -> N
             raise CannotCut(
                 f"several cells share {name} through a mapping. Give --ranks-per-cell, or use read and write"
             )
-
-
-def note_what_is_shared(ranks: Sequence[CapturedRank], cells: NodeCells) -> None:
-    """Ranks of different cells may be restored on different nodes, each with its own copy of a file without a name."""
-    holders: dict[Identity, dict[int, list[CapturedRank]]] = {}  # by file, and by the first rank of their cell
-    for captured in sorted(ranks, key=lambda each: each.rank):
-        for file in captured.files.unnamed_numbers:
-            holders.setdefault(file, {}).setdefault(cells.members(captured.rank)[0], []).append(captured)
-    for captured in ranks:
-        for file, path in captured.files.written_unnamed.items():
-            if len(holders[file]) > 1:
-                name = os.fsdecode(path.removesuffix(procfs.DELETED))
-                raise CannotCut(f"rank {captured.rank} shares memory with another rank ({name}). Use MPI's windows")
-        for file, number in captured.files.unnamed_numbers.items():
-            first, *others = holders[file][cells.members(captured.rank)[0]]
-            if others:
-                captured.image.shared_in_cell[number] = first.rank, first.files.unnamed_numbers[file]

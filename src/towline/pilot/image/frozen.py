@@ -13,6 +13,7 @@ from typing import NamedTuple, TypeVar, TypeVarTuple
 import msgspec
 
 from towline.host.tasks import together
+from towline.pilot.contracts import CannotCut
 from towline.pilot.image import codec, pages
 from towline.pilot.image.buffers import Buffer, Room
 from towline.pilot.image.capture import CapturedProcess, CapturedRank
@@ -228,8 +229,14 @@ class FrozenImages:
 
         chunks = pages.changed_chunks(self._stored.key, table, until_read(), len(some), unnamed.append)
         while not is_read:
-            for digest, _ in await writer.put_some(chunks, encoder.thread, rank):
-                unnamed.popleft().digest = digest
+            try:
+                for digest, _ in await writer.put_some(chunks, encoder.thread, rank):
+                    unnamed.popleft().digest = digest
+            except OSError:
+                if not (buffer and buffer.is_recalled):
+                    raise
+            if buffer and buffer.is_recalled:  # so what has been read of it may be wrong
+                raise CannotCut("the node's jobs needed the memory in which the checkpoint waited to be stored")
         self._idle.put_nowait(encoder)
 
     async def _store_rank(self, writer: Writer, captured: CapturedRank, copies: dict[bytes, FileCopy]) -> StoredRank:

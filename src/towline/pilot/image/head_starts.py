@@ -145,7 +145,7 @@ class HeadStarts:
         assert state and state.memory
         mappings = list(filter(_can_be_filled_early, state.mappings))
         filling, part = Encoded(remote, state.memory, windows), msgspec.structs.replace(state, mappings=mappings)
-        rebuild.move_channel(remote, image)
+        rebuild.move_channel(remote)
         rebuild.map_memory(remote, part, filling, lambda place: place.path, (), (), self._context.fence)
         remote.give(windows.buffer.fd, WINDOWS_FD)
         return filling, [(each.start, each.start + each.size_bytes) for each in mappings]

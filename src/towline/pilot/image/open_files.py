@@ -1,9 +1,9 @@
 """Notes the open files of one rank's parked processes. reopen.py is the way back."""
 
-import bisect
 import contextlib
 import errno
 import fcntl
+import functools
 import os
 import re
 import socket
@@ -17,12 +17,15 @@ from typing import BinaryIO
 
 import msgspec
 
+from towline.pilot.accounts.descriptors import JobDescriptors, Use
+from towline.pilot.contracts import CannotCut
 from towline.pilot.image import epolls, event_files, named_pipes, sparse
 from towline.pilot.image.cell_memory import CellMemory, Identity
 from towline.pilot.image.copies import MAX_COPY_BYTES
 from towline.pilot.image.paths import Roots
 from towline.pilot.image.records import Descriptor, FileStatus, Lock, OpenFile, Pipe, Place, RankImage
 from towline.pilot.image.refusals import UnknownState, Unsupported
+from towline.pilot.image.shared_objects import Holder, SharedObjects
 from towline.pilot.image.sockets import Sockets
 from towline.pilot.image.tcp.ends import Ends
 from towline.pilot.process import procfs
@@ -51,9 +54,17 @@ class NodeFiles:
     roots: Roots
     writable: tuple[bytes, ...]  # each with a last slash
     spill_dir: Path
+    descriptors: JobDescriptors
     tcp: Ends | None = None
     made_in_shared_memory: set[bytes] = field(default_factory=set)
     spares: dict[Identity, BinaryIO] = field(default_factory=dict)  # one copy serves all ranks
+    objects: SharedObjects = field(default_factory=SharedObjects)
+    _copies: int = 0  # that the proxy has open
+
+    def draw_descriptor(self) -> None:
+        self._copies += 1
+        if why_not := self.descriptors.draw_for_cut(Use.FILES, self._copies):
+            raise CannotCut(why_not)
 
     def is_in_writable(self, path: bytes) -> bool:
         return (path + b"/").startswith(self.writable) and not self.roots.place(path).root
@@ -66,14 +77,13 @@ class NodeFiles:
 class OpenFiles:
     """`stdio` is what the proxy gave the rank."""
 
-    def __init__(self, stdio: Sequence[Identity], node: NodeFiles, cell: CellMemory | None = None) -> None:
-        self.cell = cell
+    def __init__(self, rank: int, stdio: Sequence[Identity], node: NodeFiles, cell: CellMemory | None = None) -> None:
+        self._rank, self.cell = rank, cell
         self.files: list[OpenFile] = []
         self.pipes: list[Pipe] = []
         self.sockets = Sockets()
         self.unnamed: list[BinaryIO | None] = []
         self.unnamed_numbers: dict[Identity, int] = {}
-        self.written_unnamed: dict[Identity, bytes] = {}  # with what they were called
         self.memfd_names: dict[int, bytes] = {}
         self.memfd_seals: dict[int, int] = {}
         self._in_shared_memory: set[Identity] = set()
@@ -81,16 +91,12 @@ class OpenFiles:
         self._stdio = stdio
         self.node, self.roots = node, node.roots
         self._pipe_numbers: dict[Identity, int] = {}
-        self._seen: dict[Identity, list[tuple[int, int, int]]] = {}  # pid, descriptor, index in `files`
 
     def close(self) -> None:
-        self.sockets.close()
         for file in filter(None, self.unnamed):
             file.close()
 
     def number_unnamed(self, file: Identity, path: bytes, *, writable: bool) -> int:
-        if writable:
-            self.written_unnamed[file] = path
         if is_shared_memory(path):
             self._in_shared_memory.add(file)
         if file not in self.unnamed_numbers:
@@ -98,6 +104,7 @@ class OpenFiles:
             if path.startswith(_MEMFD):
                 self.memfd_names[len(self.unnamed)] = path.removeprefix(_MEMFD).removesuffix(procfs.DELETED)
             self.unnamed.append(None)
+        self.node.objects.add_unnamed(file, self._rank, self.unnamed_numbers[file], path if writable else None)
         return self.unnamed_numbers[file]
 
     def name_shared_memory(self, image: RankImage, made: Sequence[bytes]) -> None:
@@ -129,16 +136,16 @@ class OpenFiles:
         info = procfs.read(pid, f"fdinfo/{fd}")
         _, offset, _, octal_flags = info.split(maxsplit=4)[:4]
         flags = int(octal_flags, 8)
-        seen = self._seen.setdefault(identity(found), [])
-        at = bisect.bisect_left(seen, 0, key=lambda other: procfs.compare_open_files(other[0], other[1], pid, fd))
-        if at < len(seen) and not procfs.compare_open_files(*seen[at][:2], pid, fd):
-            index = seen[at][2]
-        else:
-            index = len(self.files)
+        objects = self.node.objects
+        description = objects.description_of(identity(found), pid, fd)
+        if self._rank not in description.holders:
+            objects.check_is_shareable(description, fd)
             file = OpenFile(kind="path", flags=flags & ~os.O_CLOEXEC, offset=int(offset))
             self._classify(file, remote, fd, found, info)
+            objects.add(identity(found), description, Holder(self._rank, len(self.files), file), fd)
+            description.has_offset = not (stat.S_ISCHR(found.st_mode) or identity(found) in self._stdio)
             self.files.append(file)
-            seen.insert(at, (pid, fd, index))
+        index = description.holders[self._rank].index
         return Descriptor(fd, index, bool(flags & os.O_CLOEXEC), self._locks(self.files[index], info))
 
     def _classify(self, file: OpenFile, remote: RemoteProcess, fd: int, found: os.stat_result, info: bytes) -> None:
@@ -199,11 +206,11 @@ class OpenFiles:
             raise UnknownState(f"has {kind}{os.fsdecode(path)} open, which no checkpoint can hold. Run without it")
 
     def _classify_socket(self, file: OpenFile, remote: RemoteProcess, fd: int) -> None:
-        with remote.session(), socket.socket(fileno=remote.borrow(fd)) as copy:
+        with _borrow_socket(remote, fd) as copy:
             file.tcp = self.node.tcp.save(copy) if self.node.tcp else None
             file.kind = "tcp" if file.tcp else "socket"
             if not file.tcp:
-                file.number = self.sockets.add(socket.socket(fileno=copy.detach()))
+                file.number = self.sockets.add(copy, functools.partial(_borrow_socket, remote, fd))
                 self._check_address(remote.pid, self.sockets.ends[file.number].listens_at)
 
     def _check_address(self, pid: int, address: bytes | None) -> None:
@@ -251,6 +258,7 @@ class OpenFiles:
     def _spare_of(self, handle: str, found: os.stat_result) -> BinaryIO | None:
         """Without one, the checkpoint is still good wherever the file is."""
         if spare := self.node.spares.get(identity(found)):
+            self.node.draw_descriptor()
             return open(os.dup(spare.fileno()), "rb")
         if min(found.st_size, found.st_blocks * 512) <= MAX_COPY_BYTES:
             try:
@@ -261,6 +269,7 @@ class OpenFiles:
         return spare
 
     def _spill(self, handle: str) -> BinaryIO:
+        self.node.draw_descriptor()
         with contextlib.ExitStack() as on_error:
             copy = on_error.enter_context(tempfile.TemporaryFile(dir=self.node.spill_dir))
             sparse.copy(handle, copy)
@@ -278,6 +287,11 @@ class OpenFiles:
             length = 0 if end == b"EOF" else int(end) - int(start) + 1
             locks.append(msgspec.convert((kind.decode(), access == b"WRITE", int(start), length), Lock))
         return locks
+
+
+def _borrow_socket(remote: RemoteProcess, fd: int) -> socket.socket:
+    with remote.session():
+        return socket.socket(fileno=remote.borrow(fd))
 
 
 def _directory_offset(handle: str, offset: int, path: bytes) -> int:

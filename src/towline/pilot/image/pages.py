@@ -44,7 +44,12 @@ def copy_out(remote: RemoteProcess, space: AddressSpace, runs: Rows, buffer: Buf
         if is_limited:
             for address, length, offset in np.column_stack((addresses, lengths, offsets)).tolist():
                 for at in range(0, length, _SENT_AT_ONCE_BYTES):
-                    os.pwrite(buffer.fd, remote.read(address + at, min(_SENT_AT_ONCE_BYTES, length - at)), offset + at)
+                    data = remote.read(address + at, min(_SENT_AT_ONCE_BYTES, length - at))
+                    try:
+                        os.pwrite(buffer.fd, data, offset + at)
+                    except PermissionError:  # the process must still be put back as it was
+                        if not buffer.is_recalled:
+                            raise
         else:
             remote.post_each(Call.COPY, len(runs), fd, addresses, lengths, offsets)
         for mapping in space.unreadable:
@@ -53,6 +58,16 @@ def copy_out(remote: RemoteProcess, space: AddressSpace, runs: Rows, buffer: Buf
         remote.flush()
         yield
         remote.result()
+
+
+def fill_buffer(remote: RemoteProcess, space: AddressSpace, runs: Rows, buffer: Buffer) -> Iterator[None]:
+    """Like `copy_out`, for a buffer that may be recalled meanwhile."""
+    try:
+        yield from copy_out(remote, space, runs, buffer)
+    except PermissionError:
+        if not buffer.is_recalled:
+            raise
+    buffer.promised_bytes = 0
 
 
 def first_of(runs: Rows, size_bytes: int) -> Rows:

@@ -45,8 +45,13 @@ class Parked:
             remote.dismiss()
 
 
-async def park_all(run_dir: RunPath, rank_parent_pid: int, accounted_for: Callable[[Parked], bool]) -> Parked:
-    """`accounted_for` must confirm that every rank is among the parents in `children`, or known to have ended."""
+async def park_all(
+    run_dir: RunPath, rank_parent_pid: int, accounted_for: Callable[[Parked], bool], make_room: Callable[[int], None]
+) -> Parked:
+    """`accounted_for` must confirm that every rank is among the parents in `children`, or known to have ended.
+
+    `make_room` is told how many processes are about to be parked, each of which takes one of the proxy's descriptors.
+    """
     if not os.path.exists("/proc/thread-self/children"):
         raise CannotCut("this node's kernel lacks CONFIG_CHECKPOINT_RESTORE. Keep the job off its site", lasting=True)
     started_s, retry_s = now_s(), _FIRST_RETRY_S
@@ -58,6 +63,7 @@ async def park_all(run_dir: RunPath, rank_parent_pid: int, accounted_for: Callab
             if not running and accounted_for(parked) and not _find_running(rank_parent_pid, parked):
                 return parked
             _give_up_on(running, parked, now_s() - started_s)
+            make_room(len(parked.remotes) + len(running))
             await _signal(listener, parked, running, retry_s)
             retry_s = min(retry_s * 1.3, _LAST_RETRY_S)
 

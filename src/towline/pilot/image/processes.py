@@ -17,6 +17,7 @@ from pathlib import Path
 from typing import TypeVar, TypeVarTuple
 
 from towline.host.tasks import together
+from towline.pilot.accounts.descriptors import Use
 from towline.pilot.contracts import CannotCut, Frozen, NodeContext, OpenStdio, RankSetup, Stdio
 from towline.pilot.fabric.other_mpis import NEEDED_VARIABLES
 from towline.pilot.image import baseline, clocks, limits, pages
@@ -29,7 +30,6 @@ from towline.pilot.image.capture import (
     Report,
     capture_rank,
     check_mapped_files,
-    note_what_is_shared,
 )
 from towline.pilot.image.cell_memory import CellMemory, Identity, makers_and_sizes
 from towline.pilot.image.copies import Copies
@@ -53,7 +53,14 @@ from towline.pilot.image.paths import LazyFiles, Roots, StablePaths
 from towline.pilot.image.rank_parent import RankParent
 from towline.pilot.image.records import IMAGE_VERSION, CannotRestore, NodeImages, RankImage
 from towline.pilot.image.refusals import RESTARTS_IN_VAIN, DidNotStop, Patience, StandsStill
-from towline.pilot.image.restore import Restoration, SavedNodes, page_chunks, read_images, read_nodes
+from towline.pilot.image.restore import (
+    Restoration,
+    SavedNodes,
+    descriptors_to_restore,
+    page_chunks,
+    read_images,
+    read_nodes,
+)
 from towline.pilot.image.shared_memory import SharedMemoryNames
 from towline.pilot.image.standard_tools import is_copier
 from towline.pilot.image.suspended import Suspensions
@@ -199,7 +206,8 @@ class Processes:
         self._parked = Parked()
         self._frozen: FrozenImages | None = None
         self._release_when_read = self._are_dead = self._is_loading = False
-        self._buffers = Buffers(self._threads, lambda: 0 if self._parked.remotes else len(self._ranks))
+        self._buffers = Buffers(self._threads, context.memory.node, context.descriptors)
+        context.memory.first_pids = lambda: procfs.children(self._rank_parent.pid)
 
     async def _run(self, function: Callable[[*_Arguments], _Result], *arguments: *_Arguments) -> _Result:
         return await asyncio.get_running_loop().run_in_executor(self._threads, function, *arguments)
@@ -325,6 +333,7 @@ class Processes:
         try:
             await restoration.begin()
             await together(load_rank(rank, image) for rank, image in images.items())
+            restoration.finish()
             self._names.check_names_are_free()
             for members in self._whole_cells():
                 tables = {rank: self._ranks[rank].pids for rank in members if images[rank].processes}
@@ -544,8 +553,12 @@ class Processes:
             self._rank_parent.catch_up()
             return all(entry.ending.done() or entry.pid in parked.children for entry in self._ranks.values())
 
+        def make_room(processes: int) -> None:
+            if why_not := self._context.descriptors.draw_for_cut(Use.PROCESSES, max(0, processes - len(self._ranks))):
+                raise CannotCut(why_not)
+
         try:
-            self._parked = await park_all(self._context.run_dir, self._rank_parent.pid, accounted_for)
+            self._parked = await park_all(self._context.run_dir, self._rank_parent.pid, accounted_for, make_room)
         except DidNotStop as error:
             incarnation = self._context.launch.incarnation
             facts = {"job": incarnation.job, "epoch": incarnation.epoch, "threads": error.threads}
@@ -567,7 +580,8 @@ class Processes:
             await self._tcp.settle()
 
     async def freeze(self, *, stay_parked: bool) -> Frozen:
-        files = NodeFiles(self._roots, self._writable, self._context.data_dir, self._tcp.ends if self._tcp else None)
+        ends = self._tcp.ends if self._tcp else None
+        files = NodeFiles(self._roots, self._writable, self._context.data_dir, self._context.descriptors, ends)
         cells = {members[0]: CellMemory() for members in self._whole_cells()}
         ranks = [
             self._empty_capture(rank, entry, files, cells.get(self._context.cells.members(rank)[0]))
@@ -631,7 +645,7 @@ class Processes:
         image.filters = entry.filters.saved(
             entry.pids.program_pid, lambda: [*_with_offspring(script), *self.leftovers([rank])]
         )
-        return CapturedRank(rank, image, OpenFiles(entry.stdio, files, cell), [])
+        return CapturedRank(rank, image, OpenFiles(rank, entry.stdio, files, cell), [])
 
     async def _capture(self, ranks: Sequence[CapturedRank], files: NodeFiles) -> None:
         """One thread does it, since a second would take the interpreter's lock from it at each system call."""
@@ -666,10 +680,12 @@ class Processes:
 
         # Describing a rank may empty and refill its pipes, so it must finish before any process is released.
         await to_the_end(self._run(describe))
-        note_what_is_shared(ranks, self._context.cells)
+        files.objects.note_in(images := {rank.rank: rank.image for rank in ranks}, self._context)
         check_mapped_files(ranks, self._context)
         if self._tcp:
             self._tcp.ends.check_all_are_described()
+        if why_not := self._context.descriptors.why_not_restorable(descriptors_to_restore(images, self._context.cells)):
+            raise CannotCut(f"no checkpoint could be restored, since {why_not}")
 
     async def _fill_buffers(self, processes: Sequence[CapturedProcess], buffers: dict[int, Room]) -> None:
         buffers |= self._buffers.take({process.remote.pid: process.space.size_bytes for process in processes})
@@ -677,9 +693,11 @@ class Processes:
         for process in processes:
             if room := buffers.get(pid := process.remote.pid):
                 runs = pages.first_of(process.space.runs, room.size_bytes)
-                job = pages.copy_out(process.remote, process.space, runs, room.buffer)
+                job = pages.fill_buffer(process.remote, process.space, runs, room.buffer)
                 by_thread.setdefault(pid if len(runs) > _MOST_RUNS_IN_TURNS else 0, []).append(job)
         await to_the_end(*(self._run(in_turns, jobs) for jobs in by_thread.values()))
+        for pid in [pid for pid, room in buffers.items() if room.buffer.is_recalled]:
+            del buffers[pid]  # that process stays parked until it has been read
 
     def _on_read(self, frozen: FrozenImages) -> None:
         if frozen is self._frozen and self._release_when_read:
@@ -687,6 +705,7 @@ class Processes:
 
     def _on_stored(self, frozen: FrozenImages) -> None:
         self._buffers.keep(frozen.buffers)
+        self._context.descriptors.note(Use.FILES, 0)
         if frozen is self._frozen:
             self._frozen = None
             if self._release_when_read:
@@ -702,6 +721,7 @@ class Processes:
         if not self._release_when_read:
             self._parked.release()
             self._parked = Parked()
+            self._context.descriptors.note(Use.PROCESSES, 0)
             if self._tcp and not self._are_dead:
                 self._tcp.go_on()
 

@@ -7,17 +7,17 @@ import itertools
 import mmap
 import os
 import struct
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import cache
 
 import numpy as np
 
 from towline.pilot.fence import NoFence
 from towline.pilot.image import limits
-from towline.pilot.image.filling import Filling
+from towline.pilot.image.filling import WINDOWS_FD, Filling
 from towline.pilot.image.pagemap import Run, Stretch
 from towline.pilot.image.pending import queue_pending
-from towline.pilot.image.records import CannotRestore, Mapping, Place, ProcessState, RankImage
+from towline.pilot.image.records import CannotRestore, Descriptor, Mapping, Place, ProcessState
 from towline.pilot.image.reopen import open_despite_modes
 from towline.pilot.image.timers import create_timers
 from towline.pilot.process import layout, procfs
@@ -30,6 +30,7 @@ _PR_SET_MM, _PR_SET_MM_MAP = 35, 14
 _HUGE_PAGE_BYTES = 2 << 20
 _RESTORER = (layout.RESTORER_START, layout.RESTORER_END)
 _READ_WRITE = mmap.PROT_READ | mmap.PROT_WRITE
+_FIXED_FDS = (0, 1, 2, WINDOWS_FD, layout.RUN_DIR_FD)
 
 
 @cache
@@ -55,11 +56,10 @@ def clear(remote: RemoteProcess) -> list[int]:
     return [start + offset if offset else 0 for offset in _vdso_offsets()]
 
 
-def move_channel(remote: RemoteProcess, image: RankImage) -> None:
-    """Out of the saved descriptors' way. From then on the process has none, but for a moment number 0."""
-    states = [process.state for process in image.processes if process.state]
-    taken = {descriptor.number for state in states for descriptor in state.descriptors}
-    remote.post(Call.MOVE_CHANNEL, next(fd for fd in range(3, len(taken) + 4) if fd not in taken))
+def move_channel(remote: RemoteProcess, descriptors: Iterable[Descriptor] = ()) -> None:
+    """Out of the way of these, and of the restorer's own. Until it gets them, it has no others."""
+    taken = {*_FIXED_FDS, *(descriptor.number for descriptor in descriptors)}
+    remote.post(Call.MOVE_CHANNEL, next(fd for fd in itertools.count() if fd not in taken))
 
 
 def _give_as_first(remote: RemoteProcess, fd: int) -> None:

@@ -11,8 +11,8 @@ import msgspec
 from towline.protocol.base import Digest, Record, Refusal
 from towline.protocol.versions import decode_versioned
 
-# Versions 5 to 8 only add fields, each with a default that says what the version before meant.
-IMAGE_VERSION = 8
+# Versions 5 to 9 only add fields, each with a default that says what the version before meant.
+IMAGE_VERSION = 9
 _OLDEST_READABLE = 4
 
 
@@ -152,6 +152,7 @@ class OpenFile(Record):
     spare: int | None = None  # which of the rank's unnamed files holds its content for that case
     status: FileStatus | None = None  # of such a file at the cut
     tcp: TcpEnd | None = None
+    first_holder: tuple[int, int] | None = None  # if several ranks have it: the first, and its index among that one's
 
 
 class Lock(msgspec.Struct, array_like=True):

@@ -6,6 +6,8 @@ share an offset again.
 
 import contextlib
 import fcntl
+import functools
+import itertools
 import os
 import select
 import socket
@@ -13,7 +15,7 @@ import stat
 import struct
 import tempfile
 import threading
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import BinaryIO
 
@@ -49,53 +51,56 @@ def reopen_all(
     unnamed: Sequence[BinaryIO],
     host_pids: Mapping[int, int],
     writable: WritableFiles,
-    shared: Mapping[int, int],
+    open_in_common: Callable[[int, OpenFile, Callable[[], int]], int],
 ) -> None:
-    """`shared` has the descriptors, by index in `image.files`, that were made for all of the node's ranks at once."""
+    """`open_in_common` is `CommonFiles.open`, for this rank."""
     users: dict[int, list[tuple[RemoteProcess, Descriptor]]] = {}
     for remote, descriptors in processes:
         for descriptor in descriptors:
             users.setdefault(descriptor.file, []).append((remote, descriptor))
-    with contextlib.ExitStack() as stack:
-        plain = {file.number for file in image.files if file.kind == "pipe"}
-        pipes = {number: stack.enter_context(_refill(image.pipes[number])) for number in plain}
-        sockets = [stack.enter_context(end) for end in reconnect(image.sockets)]
-        for index, file in enumerate(image.files):
-            path = b""
-            if file.kind == "pipe" or file.kind == "unnamed":
-                path = (
-                    b"/proc/self/fd/%d" % (pipes[file.number] if file.kind == "pipe" else unnamed[file.number]).fileno()
-                )
-            elif file.place:
-                path = copies[file.place.path] if file.kind == "copy" else roots.path(file.place)
-            if file.may_be_absent and not roots.fence.may_write(path):
-                path = _only_read(file, path, unnamed, roots.fence)
-            elif file.may_be_absent:
-                here = roots.fence.on_node(path)
-                path = path if (found := _make_again(file, here, unnamed, writable, stack)) == here else found
-            if index in shared:
-                fd = os.dup(shared[index])
-            elif file.kind == "socket":
-                fd = sockets[file.number].detach()
-                os.set_blocking(fd, not file.flags & os.O_NONBLOCK)
-            elif file.kind == "inotify":
-                fd = event_files.open_watches(file, roots)
-            elif file.kind == "pidfd":
-                fd = event_files.open_process(file, host_pids.get(file.number))
-            else:
-                holder = users[index][0][0].pid
-                fd = _open(
-                    file,
-                    path,
-                    stdio,
-                    host_pids.get(file.number, holder) if file.kind == "kernel" else holder,
-                    roots.fence,
-                )
-            try:
-                for remote, descriptor in users[index]:
-                    remote.give(fd, descriptor.number, close_on_exec=descriptor.close_on_exec)
-            finally:
-                os.close(fd)
+
+    def open_alone(index: int, stack: contextlib.ExitStack) -> int:
+        file, path = image.files[index], b""
+        if file.kind == "socket":
+            fd = sockets[file.number].detach()
+            os.set_blocking(fd, not file.flags & os.O_NONBLOCK)
+            return fd
+        if file.kind == "inotify":
+            return event_files.open_watches(file, roots)
+        if file.kind == "pidfd":
+            return event_files.open_process(file, host_pids.get(file.number))
+        if file.kind == "pipe" or file.kind == "unnamed":
+            path = b"/proc/self/fd/%d" % (pipe if file.kind == "pipe" else unnamed[file.number]).fileno()
+        elif file.place:
+            path = copies[file.place.path] if file.kind == "copy" else roots.path(file.place)
+        if file.may_be_absent and not roots.fence.may_write(path):
+            path = _only_read(file, path, unnamed, roots.fence)
+        elif file.may_be_absent:
+            here = roots.fence.on_node(path)
+            path = path if (found := _make_again(file, here, unnamed, writable, stack)) == here else found
+        holder = users[index][0][0].pid
+        pid = host_pids.get(file.number, holder) if file.kind == "kernel" else holder
+        return _open(file, path, stdio, pid, roots.fence)
+
+    def object_of(index: int) -> tuple[str, int]:
+        """The proxy has only one at a time."""
+        if (file := image.files[index]).kind == "socket" and (peer := image.sockets[file.number].peer) is not None:
+            return file.kind, min(file.number, peer)
+        return (file.kind, file.number) if file.kind in ("pipe", "socket") else ("", index)
+
+    for (kind, number), indices in itertools.groupby(sorted(range(len(image.files)), key=object_of), object_of):
+        with contextlib.ExitStack() as stack:
+            if kind == "pipe":
+                pipe = stack.enter_context(_refill(image.pipes[number]))
+            elif kind == "socket":
+                sockets = {each: stack.enter_context(end) for each, end in reconnect(image.sockets, number).items()}
+            for index in indices:
+                fd = open_in_common(index, image.files[index], functools.partial(open_alone, index, stack))
+                try:
+                    for remote, descriptor in users[index]:
+                        remote.give(fd, descriptor.number, close_on_exec=descriptor.close_on_exec)
+                finally:
+                    os.close(fd)
     for index, file in enumerate(image.files):
         remote, descriptor = users[index][0]
         if file.watches:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import fcntl
+import functools
 import os
 import tempfile
 from collections.abc import Callable, Collection, Container, Iterable, Mapping, Sequence
@@ -15,12 +16,16 @@ import msgspec
 from towline.host.cpu import missing_flags
 from towline.host.descriptors import memfd_create
 from towline.host.tasks import for_each, together
+from towline.pilot.accounts.descriptors import Use
+from towline.pilot.cells import NodeCells
 from towline.pilot.contracts import NodeContext
 from towline.pilot.image import clocks, limits, rebuild
 from towline.pilot.image.cell_memory import Holder, end_of_views
+from towline.pilot.image.common_files import CommonFiles
 from towline.pilot.image.copies import Copies, get_file
 from towline.pilot.image.filling import WINDOWS, WINDOWS_FD, Filling, Windows, filling_for, inherit
 from towline.pilot.image.head_starts import HeadStart
+from towline.pilot.image.limits import naming_the_limit
 from towline.pilot.image.paths import Roots
 from towline.pilot.image.rank_parent import RankParent
 from towline.pilot.image.records import IMAGE_VERSION, CannotRestore, NodeImages, Place, ProcessState, RankImage, decode
@@ -28,6 +33,7 @@ from towline.pilot.image.reopen import reopen_all, reopen_named_pipes
 from towline.pilot.image.restorers import Restorer, stack_bytes_of, start_restorers
 from towline.pilot.image.shared_memory import SharedMemoryNames
 from towline.pilot.image.sharing import stretches_in_common
+from towline.pilot.image.tcp.rejoining import descriptors_to_rejoin
 from towline.pilot.image.tcp.service import JobTcp
 from towline.pilot.image.tree import Tree
 from towline.pilot.image.writable_files import WritableFiles, set_status
@@ -114,6 +120,25 @@ def page_chunks(images: Mapping[int, RankImage], head_starts: Mapping[int, HeadS
     return [lacking(rank, each.state) for rank, image in images.items() for each in image.processes if each.state]
 
 
+def descriptors_to_restore(images: Mapping[int, RankImage], cells: NodeCells) -> dict[Use, int]:
+    """The most that the proxy needs for these ranks, beyond the few that each rank takes."""
+    by_cell: dict[int, list[RankImage]] = {}
+    kept: set[object] = set()
+    for rank, image in images.items():
+        by_cell.setdefault(cells.members(rank)[0], []).append(image)
+        kept.update(("unnamed", image.shared_in_cell.get(at, (rank, at))) for at in range(len(image.unnamed)))
+        kept.update(
+            file.first_holder or (rank, index)
+            for index, file in enumerate(image.files)
+            if file.first_holder or file.kind == "named_pipe"
+        )
+    return {
+        Use.PROCESSES: sum(len(image.processes[1:]) for image in images.values()),
+        Use.FILES: len(kept),
+        Use.CONNECTIONS: sum(map(descriptors_to_rejoin, by_cell.values())),
+    }
+
+
 class Restored(NamedTuple):
     pid: int  # of the rank's first process
     ending: asyncio.Future[int]
@@ -149,7 +174,7 @@ class Restoration:
     _of_cells: dict[Holder, BinaryIO] = field(default_factory=dict)
     _making: asyncio.Lock = field(default_factory=asyncio.Lock)
     _cells_stack: contextlib.ExitStack = field(default_factory=contextlib.ExitStack)
-    _shared: dict[int, dict[int, int]] = field(default_factory=dict)  # by rank, as for `reopen_all`
+    _common: CommonFiles = field(default_factory=lambda: CommonFiles({}, {}, None))
     _windows: Windows = field(default_factory=Windows)
     _fetching: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(_CHUNKS_AT_ONCE))
     _filling: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(_fills_at_once()))
@@ -162,13 +187,13 @@ class Restoration:
         while self._restorers:
             self._restorers.popitem()[1].remote.dismiss()
         self.writable.close()
-        while self._shared:
-            for fd in self._shared.popitem()[1].values():
-                os.close(fd)
+        self._common.close()
         self._cells_stack.close()
+        self.context.descriptors.note(Use.FILES, 0)
 
     async def begin(self) -> None:
         """Call it before `restore`."""
+        await self.context.descriptors.draw_for_restore(descriptors_to_restore(self.images, self.context.cells))
         groups: dict[int, list[int]] = {}
         self._restorers.update((rank, each.restorer) for rank, each in self.head_starts.items())
         for rank, image in self.images.items():
@@ -181,24 +206,29 @@ class Restoration:
                 raise CannotRestore(f"rank {ranks[0]} could not be rebuilt: {error}") from error
             self._restorers.update(zip(ranks, started, strict=True))
         try:
-            self._shared = reopen_named_pipes(self.images, self.roots)
-            if self.tcp:
-                self.tcp.restore(self.images, self._shared)
+            named_pipes = reopen_named_pipes(self.images, self.roots)
         except OSError as error:
-            raise CannotRestore(f"a named pipe or a connection could not be opened again: {error}") from error
+            raise CannotRestore(f"a named pipe could not be opened again: {naming_the_limit(error)}") from error
+        self._common = CommonFiles(self.images, named_pipes, self.tcp.restore(self.images) if self.tcp else None)
+
+    def finish(self) -> None:
+        """Call it after the last `restore`. Before that, a seal or a mode would keep a cell's other ranks out."""
+        for first, file in self._of_cells.items():
+            (rank, number), _ = self.cell_files[first]
+            _finish_unnamed(file, self.images[rank], number)
 
     async def restore(self, rank: int, image: RankImage, stdio: _LendStdio) -> Restored:
         try:
             return await self._restore(rank, image, stdio)
         except OSError as error:
-            raise CannotRestore(f"rank {rank} could not be rebuilt: {error}") from error
+            raise CannotRestore(f"rank {rank} could not be rebuilt: {naming_the_limit(error)}") from error
 
     async def _restore(self, rank: int, image: RankImage, stdio: _LendStdio) -> Restored:
         states = {process.pid: process.state for process in image.processes if process.state}
         root, ending, vdso = self._restorers.pop(rank)
         self.trees.append(tree := Tree(image, root))
         self.bind(rank, root.pid)
-        rebuild.move_channel(root, image)
+        rebuild.move_channel(root)
         remotes, found = tree.remotes, await self.copies.find_all(image.copies)
         copies = {copy.path: path for copy, path in zip(image.copies, found, strict=True)}
         with contextlib.ExitStack() as stack:
@@ -213,16 +243,17 @@ class Restoration:
             pids.publish(self.context.run_dir, rank)
             descriptors = [(remotes[known], state.descriptors) for known, state in states.items()]
             await self.roots.expect_reopening(image.files)
-            host_pids, shared = {known: remote.pid for known, remote in remotes.items()}, self._shared[rank]
-            places = self.roots, copies, unnamed, host_pids, self.writable, shared
+            for remote, own in descriptors:
+                rebuild.move_channel(remote, own)
+            host_pids = {known: remote.pid for known, remote in remotes.items()}
+            in_common = functools.partial(self._common.open, rank)
+            places = self.roots, copies, unnamed, host_pids, self.writable, in_common
             async with self._reopening:
                 with stdio() as fds:
                     await self._run(reopen_all, image, descriptors, fds, *places)
-            for number, status in image.shared_memory_status.items():
-                if not _borrowed_name(image, number):
-                    set_status(unnamed[number], status.mode, status.modified_ns)
-            for number, seals in image.memfd_seals.items():
-                _seal(unnamed[number], seals)
+            for number, file in enumerate(unnamed):
+                if number not in image.shared_in_cell:
+                    _finish_unnamed(file, image, number)
         self._resumed_at = self._resumed_at or clocks.read_host()
         time = clocks.RankClocks.going_on_from(image.clocks_ns, self._resumed_at)
         time.starts = {
@@ -261,7 +292,7 @@ class Restoration:
             opens += [view.opened_for_writing for view in views]
             may_be_input = number not in image.shared_memory_status and bool(opens) and not any(opens)
             file = stack.enter_context(self.names.make_again(rank, names, may_go_unnamed=may_be_input))
-        elif views or number in image.memfd_names:
+        elif views_bytes or number in image.memfd_names:
             name = os.fsdecode(image.memfd_names.get(number, b"shared"))
             file = stack.enter_context(os.fdopen(memfd_create(name, may_be_sealed=number in image.memfd_seals), "r+b"))
         else:
@@ -362,6 +393,13 @@ class Restoration:
 
 def _borrowed_name(image: RankImage, number: int) -> bytes | None:
     return next((path for path in image.borrowed_names if image.shared_memory_names[path] == number), None)
+
+
+def _finish_unnamed(file: BinaryIO, image: RankImage, number: int) -> None:
+    if (status := image.shared_memory_status.get(number)) and not _borrowed_name(image, number):
+        set_status(file, status.mode, status.modified_ns)
+    if number in image.memfd_seals:
+        _seal(file, image.memfd_seals[number])
 
 
 def _seal(file: BinaryIO, seals: int) -> None:

@@ -9,7 +9,7 @@ import re
 import select
 import socket
 import termios
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Sequence
 
 from towline.pilot.image.records import SocketEnd
 from towline.pilot.image.refusals import Unsupported
@@ -29,13 +29,11 @@ class Sockets:
 
     def __init__(self) -> None:
         self.ends: list[SocketEnd] = []
-        self._numbers: dict[bytes, list[int]] = {}  # by name; a listener shares its own with all that it has accepted
-        self._unmatched: dict[int, socket.socket] = {}
+        self._unmatched: dict[int, Callable[[], socket.socket]] = {}
 
-    def add(self, copy: socket.socket) -> int:
-        """Takes over a copy of the process's descriptor, and returns the socket's number."""
+    def add(self, copy: socket.socket, copy_again: Callable[[], socket.socket]) -> int:
+        """For a copy of a process's descriptor, which is not kept. Returns the socket's number."""
         number = len(self.ends)
-        self._unmatched[number] = copy
         if copy.family != socket.AF_UNIX:
             raise Unsupported(_FOREIGN)
         end = SocketEnd(type=copy.type.value, options=options_of(copy))
@@ -44,7 +42,6 @@ class Sockets:
                 raise Unsupported(_FOREIGN)
             end.listens_at = os.fsencode(copy.getsockname())
             self.ends.append(end)
-            self._unmatched.pop(number).close()
             return number
         try:
             peer = copy.getpeername()
@@ -52,14 +49,13 @@ class Sockets:
             raise Unsupported(_FOREIGN) from None
         if isinstance(peer, str) and peer.startswith(HOST_SERVICES):
             self.ends.append(SocketEnd())
-            self._unmatched.pop(number).close()
             return number
         if copy.type == socket.SOCK_DGRAM and not _is_anonymous(copy.getsockname(), peer):
             raise Unsupported(_FOREIGN)  # others could send to it by its name
         # Nothing in /proc links the ends of a pair. Given a name of the kernel's choosing, each is known to the other.
         if not copy.getsockname():
             copy.bind("")
-        self._numbers.setdefault(os.fsencode(copy.getsockname()), []).append(number)
+        self._unmatched[number] = copy_again
         end.at_end = bool(_events(copy, select.POLLRDHUP) & select.POLLRDHUP)
         if copy.type == socket.SOCK_STREAM:
             end.data = waiting_in(copy)
@@ -70,17 +66,15 @@ class Sockets:
 
     def match(self) -> None:
         """Call it once all of the rank's descriptors have been added."""
-        for number, copy in self._unmatched.items():
-            for other in self._numbers.get(os.fsencode(copy.getpeername()), ()):
-                if self._unmatched[other].getpeername() == copy.getsockname():
-                    self.ends[number].peer = other
-            if self.ends[number].peer is None and not _has_lost_peer(copy):
+        found = {}  # a listener shares its name with all that it has accepted, so it takes both names to tell an end
+        for number, copy_again in self._unmatched.items():
+            with copy_again() as copy:
+                found[number] = copy.getsockname(), copy.getpeername(), _has_lost_peer(copy)
+        numbers = {(own, peer): number for number, (own, peer, _) in found.items()}
+        for number, (own, peer, has_lost_peer) in found.items():
+            self.ends[number].peer = numbers.get((peer, own))
+            if self.ends[number].peer is None and not has_lost_peer:
                 raise Unsupported(_FOREIGN)
-        self.close()
-
-    def close(self) -> None:
-        while self._unmatched:
-            self._unmatched.popitem()[1].close()
 
 
 def waiting_in(stream: socket.socket) -> bytes:
@@ -151,31 +145,24 @@ def _peek_messages(copy: socket.socket) -> list[bytes]:
     return messages
 
 
-def reconnect(ends: list[SocketEnd]) -> list[socket.socket]:
-    """New sockets that are paired and filled as `ends` were. A listener has yet to be bound."""
-    made: dict[int, socket.socket] = {}
-    lone = []
-    for number, end in enumerate(ends):
-        if end.listens_at is not None:
-            made[number] = socket.socket(socket.AF_UNIX, end.type)
-            continue
-        if number not in made:
-            made[number], other = socket.socketpair(type=end.type)
-            if end.peer is None:
-                lone.append(other)
-            else:
-                made[end.peer] = other
-        sender = lone[-1] if end.peer is None else made[end.peer]
-        _fill(sender, [end.data] if end.data else end.messages)
-    for number, end in enumerate(ends):
-        if end.at_end:
-            made[number].shutdown(socket.SHUT_RD)
-    for other in lone:
-        other.close()
-    for number, end in enumerate(ends):
-        for option, value in end.options.items():
-            made[number].setsockopt(socket.SOL_SOCKET, option, value)
-    return [made[number] for number in range(len(ends))]
+def reconnect(ends: Sequence[SocketEnd], number: int) -> dict[int, socket.socket]:
+    """That socket and its peer, by their numbers, filled as they were. A listener has yet to be bound."""
+    end = ends[number]
+    if end.listens_at is not None:
+        made = {number: socket.socket(socket.AF_UNIX, end.type)}
+    else:
+        sock, other = socket.socketpair(type=end.type)
+        made = {number: sock} if end.peer is None else {number: sock, end.peer: other}
+        for each, sender in zip(made, (other, sock), strict=False):
+            _fill(sender, [ends[each].data] if ends[each].data else ends[each].messages)
+        for each in (each for each in made if ends[each].at_end):
+            made[each].shutdown(socket.SHUT_RD)
+        if end.peer is None:
+            other.close()
+    for each, sock in made.items():
+        for option, value in ends[each].options.items():
+            sock.setsockopt(socket.SOL_SOCKET, option, value)
+    return made
 
 
 def _fill(sender: socket.socket, messages: list[bytes]) -> None:

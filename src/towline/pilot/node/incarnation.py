@@ -13,6 +13,8 @@ import msgspec
 
 from towline.host.clock import Stopwatch, now_s
 from towline.host.tasks import Tasks, Wakeup, together
+from towline.pilot.accounts.descriptors import JobDescriptors
+from towline.pilot.accounts.memory import JobMemory
 from towline.pilot.contracts import NodeContext, Part
 from towline.pilot.fabric.network.directory import incarnation_id
 from towline.pilot.fabric.part import Fabric
@@ -21,7 +23,7 @@ from towline.pilot.image.records import LacksFile, NodeIsBusy
 from towline.pilot.node.arrivals import Arrivals, ReaderOfArrivals
 from towline.pilot.node.branch import Branch
 from towline.pilot.node.cut import HELPERS, IMAGES, NodeCut, NodeCuts
-from towline.pilot.node.prefetch import MEMORY_SHARE, Announcer, PageChunks
+from towline.pilot.node.prefetch import Announcer, PageChunks, room_ahead_bytes
 from towline.pilot.node.rank_processes import CannotStart
 from towline.pilot.node.resources import NodeResources
 from towline.pilot.node.scripts import saved_steps
@@ -106,8 +108,7 @@ class NodeIncarnation:
         self._source = store.node_reader(sites, urgency, node_resources.shared_chunks.get)
         arrivals = Arrivals(self._source)
         self._reader = ReaderOfArrivals(self._source, arrivals)
-        share = min(1.0, self._spec.slots_of(launch.nodes[node].ranks) / node_resources.slots)
-        cargo = store.cargo(int(MEMORY_SHARE * share * node_resources.memory_bytes))
+        cargo = store.cargo(room_ahead_bytes(node_resources, launch, node))
         self._pages = PageChunks(
             self._source.unshared(),
             arrivals,
@@ -119,6 +120,7 @@ class NodeIncarnation:
         self._cleanup.callback(self._pages.free)
         self._knows_its_start = self._reads_ahead = False
         self._times, self._pace = Stopwatch(), PaceMeter()
+        asked_bytes = sum(self._spec.size_at(rank).memory_bytes or 0 for rank in launch.nodes[node].ranks)
         self.context = NodeContext(
             launch=launch,
             node=node,
@@ -142,6 +144,8 @@ class NodeIncarnation:
             blame_provider=lambda why: self.break_off(why, functools.partial(NetworkFault, provider=self._network)),
             blame_disk=node_resources.health.note_refusal,
             fence=makers.fence(node_resources.home, launch, node),
+            descriptors=self._descriptors_for(launch.nodes[node].ranks),
+            memory=JobMemory(node_resources.memory, asked_bytes),
         )
         self._cleanup.callback(self.context.fence.close)
         self.desk = QueueDesk(self.context)
@@ -154,6 +158,14 @@ class NodeIncarnation:
         path = self.makers.make_directory(parent)
         self._cleanup.push_async_callback(asyncio.to_thread, self.makers.remove_directory, path)
         return path
+
+    def _descriptors_for(self, ranks: Sequence[int]) -> JobDescriptors:
+        def stop(reason: str, is_hopeless: bool) -> None:
+            loop.call_soon_threadsafe(self.context.fail if is_hopeless else self._break_here, reason)
+
+        loop, resources, spec = asyncio.get_running_loop(), self._node_resources, self._spec
+        most_slots = min(resources.slots, spec.slots_of(range(min(spec.ranks, resources.slots))))
+        return JobDescriptors(resources.descriptors, len(ranks), spec.slots_of(ranks), most_slots, stop)
 
     def _hold_network_directory(self) -> Path | None:
         if self._network == TCP or not (directory := self.makers.network_directory(incarnation_id(self._launch).hex)):
@@ -342,6 +354,9 @@ class NodeIncarnation:
         launch, context = self._launch, self.context
         if missing := self.makers.missing_cpu_flags(launch.cpu_flags):
             raise RuntimeError(f"this node's processor lacks {', '.join(missing)}")
+        self._killing.enter_context(self._node_resources.memory.hosting(context.memory))
+        self._killing.enter_context(self._node_resources.descriptors.hosting(context.descriptors))
+        await context.descriptors.draw_for_ranks()
         self.files = self.makers.files(context)
         self._cleanup.push_async_callback(self.files.close)
         around = Surroundings(

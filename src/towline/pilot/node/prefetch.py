@@ -18,16 +18,27 @@ from towline.host.tasks import Tasks, Wakeup
 from towline.net.channel import Channel
 from towline.net.link import Link
 from towline.pilot.node.arrivals import Arrivals
+from towline.pilot.node.resources import NodeResources
 from towline.protocol.base import Digest
 from towline.protocol.gang import AwaitChunks, Coming, ComingImage
+from towline.protocol.orders import Launch
 from towline.store.api import Data, StoreError
 from towline.store.carrying import Cargo
 from towline.store.reader import NearestReader
 
-MEMORY_SHARE = 0.75  # of what the launch's slots may use
+_MEMORY_SHARE = 0.75  # of what the launch's slots may use
 _AHEAD_BYTES = 128 << 20  # once the ranks are being filled, since more would only touch fresh memory
 _MOST_COMING = 1 << 18
 _AWAITED_AT_ONCE, _READS_AT_ONCE = 256, 32
+
+
+def room_ahead_bytes(resources: NodeResources, launch: Launch, node: int) -> int:
+    """Call it before the launch is in the node's account. A job without a limit may be using its slots' memory."""
+    share = min(1.0, launch.spec.slots_of(launch.nodes[node].ranks) / resources.slots)
+    room_bytes = int(_MEMORY_SHARE * share * resources.memory_bytes)
+    if launch.early and room_bytes > _AHEAD_BYTES:
+        return min(room_bytes, max(_AHEAD_BYTES, resources.memory.lendable_bytes()))
+    return room_bytes
 
 
 class Announcer:

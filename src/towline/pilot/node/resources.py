@@ -7,6 +7,8 @@ from pathlib import Path
 
 from towline.host.clock import now_s
 from towline.host.home import Home
+from towline.pilot.accounts.descriptors import NodeDescriptors
+from towline.pilot.accounts.memory import NodeMemory
 from towline.pilot.directories import CACHE_NAME
 from towline.pilot.node.part_makers import PartMakers
 from towline.pilot.node.peer_connections import PeerConnections
@@ -33,6 +35,11 @@ class NodeResources:
     killed_at_s: float | None = None  # set once the queue has warned this proxy
     warned_at_s: float | None = None  # when it first did
     ends_at_s: Callable[[], float] = lambda: math.inf  # if no warning comes
+    memory: NodeMemory = field(default_factory=NodeMemory)
+    descriptors: NodeDescriptors = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.descriptors = NodeDescriptors(self.slots)
 
     def ends_in_s(self) -> float:
         return min(self.killed_at_s or math.inf, self.ends_at_s()) - now_s()

@@ -109,6 +109,7 @@ class Doors:
                 name.kind, name.peer_host = IS_CLIENT, name.host
                 name.own, name.peer = _endpoint(address), _endpoint(sock.getsockname())
                 has_room = sum(half.is_outside for half in self._relay.halves) < 2 * _MOST_CONNECTIONS
+                has_room = has_room and self._relay.draw_if_spare(2)
                 if has_room and not await self._relay.open(plain(name), sock, [listener], is_outside=True):
                     unless_taken.pop_all()
                     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)

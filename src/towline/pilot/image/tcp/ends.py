@@ -1,22 +1,22 @@
-"""Saves each of a job's TCP sockets by itself, and joins them again. Blocking, and for while the relay stands still."""
+"""Saves each of a job's TCP sockets by itself. Blocking, and for while the relay stands still.
+
+rejoining.py is the way back.
+"""
 
 import asyncio
 import contextlib
-import fcntl
-import os
 import select
 import socket
-from collections.abc import Mapping
 
-from towline.host.layouts.tcp import IS_CLIENT, LEAST_DIRECT_BYTES
+from towline.host.layouts.tcp import IS_CLIENT
 from towline.pilot.contracts import CannotCut, NodeContext
-from towline.pilot.image.records import RankImage, TcpEnd
+from towline.pilot.image.records import TcpEnd
 from towline.pilot.image.refusals import Unsupported
 from towline.pilot.image.sockets import options_of, waiting_in
-from towline.pilot.image.tcp.names import Name, Names, fields_of, name_at, widened
+from towline.pilot.image.tcp.names import Name, fields_of, name_at, widened
 from towline.pilot.image.tcp.relay import Half, Key, Relay, events_of
 
-_TCP_CLOSE, _MOST_WAITING = 7, 4096
+_TCP_CLOSE = 7
 _KEPT = (socket.SO_KEEPALIVE, socket.SO_REUSEADDR, socket.SO_LINGER, socket.SO_PRIORITY)
 _KEPT_WHILE_FRESH = (socket.SO_RCVTIMEO, socket.SO_SNDTIMEO, *_KEPT)
 _LEAVES = "holds a socket whose other end no checkpoint can save: {}. Close it, or use TCP within the job"
@@ -55,12 +55,10 @@ def _take_all(sock: socket.socket) -> bytes:
 
 
 class Ends:
-    def __init__(self, context: NodeContext, names: Names, relay: Relay) -> None:
-        self._names, self._relay, self._node = names, relay, context.node
+    def __init__(self, context: NodeContext, relay: Relay) -> None:
+        self._relay, self._node = relay, context.node
         self._loop, self._break_off = asyncio.get_running_loop(), context.break_off
         self._joined_by_kernel: set[Key] = set()  # at this cut
-
-    # At a cut.
 
     def save(self, sock: socket.socket) -> TcpEnd | None:
         """For a copy of a process's descriptor. None if it is a socket of another kind."""
@@ -107,13 +105,16 @@ class Ends:
     def _save_waiting(self, listener: socket.socket, name: Name) -> list[TcpEnd]:
         """Only accepting a connection shows its bytes, and none can be put back. So the relay takes it over."""
         try:
-            taken = []
-            while events_of(listener) & select.POLLIN:
+            taken: list[socket.socket] = []
+            why_not = None
+            while events_of(listener) & select.POLLIN and not (why_not := self._relay.draw_for_cut(2 * len(taken) + 2)):
                 taken.append(widened(listener.accept()[0]))
             halves = [self._put_back(sock, _client_of(sock), name) for sock in taken]
         except (OSError, Unsupported) as error:
             self._loop.call_soon_threadsafe(self._break_off, f"a connection was lost before it was accepted: {error}")
             raise
+        if why_not:
+            raise CannotCut(why_not)
         ends = [TcpEnd(state="connected", name=name, client=half.key[0]) for half in halves]
         for end, half in zip(ends, halves, strict=True):
             self._add_held(end, half)
@@ -146,77 +147,6 @@ class Ends:
             if (client, not is_client) not in self._joined_by_kernel:
                 raise CannotCut(f"a process {_came_in(client)}")
 
-    # At a restore.
-
-    def restore(self, images: Mapping[int, RankImage], made: Mapping[int, dict[int, int]]) -> list[tuple[Name, int]]:
-        """Returns the name and inode of each listener."""
-        files = [
-            (made[rank], index, file.flags, file.tcp)
-            for rank, image in images.items()
-            for index, file in enumerate(image.files)
-            if file.tcp
-        ]
-        servers = {end.client: end for *_, end in files if end.client and not end.is_alone}
-        listeners, accepted = [], dict[Name, socket.socket]()
-        # Live clients come first, and so get their own names and not copies.
-        for opened, index, flags, end in sorted(files, key=lambda each: not _is_live_client(each[3])):
-            if end.state != "connected":
-                sock = self._unconnected(end)
-            elif _is_live_client(end) and end.name in servers and (pair := self._join(end, servers[end.name])):
-                sock, accepted[end.name] = pair
-            elif end.client in accepted and not end.is_alone:
-                sock = accepted.pop(end.client)
-            else:
-                client, server = self._pair(end.client or end.name, end.name)
-                sock = server if end.client else client
-                self._give_to_relay(end, client if end.client else server)
-            for option, value in end.options.items():
-                sock.setsockopt(socket.SOL_SOCKET, option, value)
-            opened[index] = sock.detach()
-            fcntl.fcntl(opened[index], fcntl.F_SETFL, flags)
-            if end.state == "listening":
-                listeners.append((end.name, os.fstat(opened[index]).st_ino))
-        return listeners
-
-    def _unconnected(self, end: TcpEnd) -> socket.socket:
-        if end.state == "fresh":
-            sock = socket.socket(end.family)
-            if end.family == socket.AF_INET6:
-                sock.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, end.is_only_ipv6)
-            return sock
-        sock = self._names.bound(end.name)
-        if end.state == "listening":
-            sock.listen(_MOST_WAITING)
-        for waiting in end.waiting:
-            self._give_to_relay(waiting, self._relay.stand_in(waiting.client, [end.name]))
-        return sock
-
-    def _join(self, client_end: TcpEnd, server_end: TcpEnd) -> tuple[socket.socket, socket.socket] | None:
-        """None if the kernel's buffers cannot hold their bytes."""
-        client, server = self._pair(client_end.name, server_end.name)
-        if _fill(client, server, client_end) and _fill(server, client, server_end):
-            return client, server
-        client.close()
-        server.close()
-        return None
-
-    def _pair(self, client: Name, server: Name) -> tuple[socket.socket, socket.socket]:
-        with self._names.bound(server, may_be_copy=True, is_copy=True) as listener:
-            listener.listen()
-            sock = self._names.bound(client, may_be_copy=True)
-            sock.connect(listener.getsockname())
-            return sock, widened(listener.accept()[0])
-
-    def _give_to_relay(self, end: TcpEnd, sock: socket.socket) -> None:
-        half = Half((end.client or end.name, not end.client), sock, None, inbox=bytearray(end.data))
-        half.other_has_ended, half.other_is_closed = end.at_end or end.is_alone, end.is_alone
-        if not end.client:
-            half.node, half.told = self._relay.node_of(end.name), None
-        del half.inbox[: sock.send(half.inbox)]  # so that the program finds it as ready as it was
-        if half.other_has_ended and not half.inbox:
-            sock.shutdown(socket.SHUT_RDWR if end.is_alone else socket.SHUT_WR)
-        self._relay.add(half)
-
 
 def _came_in(client: Name) -> str:
     return _LEAVES.format(f"it came from outside the job to port {fields_of(client).peer.port}")
@@ -226,17 +156,3 @@ def _client_of(accepted: socket.socket) -> Name:
     if client := name_at(accepted.getpeername()):
         return client
     raise Unsupported(_LEAVES.format("it came from a process outside the job"))
-
-
-def _is_live_client(end: TcpEnd) -> bool:
-    return end.state == "connected" and not (end.client or end.is_alone)
-
-
-def _fill(reader: socket.socket, writer: socket.socket, end: TcpEnd) -> bool:
-    if writer.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF) < LEAST_DIRECT_BYTES:
-        return False
-    if writer.send(end.data) < len(end.data):
-        return False
-    if end.at_end:
-        reader.shutdown(socket.SHUT_RD)
-    return True

@@ -22,6 +22,7 @@ from towline.host.layouts.tcp import SEND_BUFFER_BYTES
 from towline.host.tasks import Tasks, Wakeup, together
 from towline.net.channel import Channel
 from towline.net.link import Link
+from towline.pilot.accounts.descriptors import Use
 from towline.pilot.contracts import CannotCut, NodeContext
 from towline.pilot.files.coherence.peer_channel import PeerChannel
 from towline.pilot.image.tcp.names import Name, Names, fields_of
@@ -126,6 +127,7 @@ class Relay:
         self._served: set[Channel] = set()
         self._opened = deque[int](maxlen=_REMEMBERED_OPENINGS)
         self._is_running = True
+        self._drawn = 0  # descriptors for halves that are yet to be added
         context.peers.listen(_PURPOSE, self._accept)
 
     def add(self, half: Half) -> None:
@@ -134,6 +136,29 @@ class Relay:
             self._by_key[half.key] = half
         if self._is_running:
             self._pumps.start(self._pump(half))
+
+    async def draw_descriptor(self) -> None:
+        """For a socket that is closed, or is a half's, by `end_draw`. A job that may not have it is stopped."""
+        await self._context.descriptors.draw(Use.CONNECTIONS, lambda: self._descriptors + 1)
+        self._drawn += 1
+
+    def end_draw(self) -> None:
+        self._drawn -= 1
+        self._note_descriptors()
+
+    def draw_for_cut(self, halves: int) -> str | None:
+        return self._context.descriptors.draw_for_cut(Use.CONNECTIONS, self._descriptors + halves)
+
+    def draw_if_spare(self, halves: int) -> bool:
+        wanted = self._descriptors + halves
+        return self._context.descriptors.take_spare(Use.CONNECTIONS, wanted) == wanted
+
+    @property
+    def _descriptors(self) -> int:
+        return len(self.halves) + self._drawn
+
+    def _note_descriptors(self) -> None:
+        self._context.descriptors.note(Use.CONNECTIONS, self._descriptors)
 
     def half_of(self, key: Key, end: socket.socket) -> Half | None:
         """A connection that has lost an end may share its key with a later one, so the kernel's names decide."""
@@ -191,6 +216,7 @@ class Relay:
                 pass
         half.sock.close()
         self.halves.remove(half)
+        self._note_descriptors()
         if self._by_key.get(half.key) is half:
             del self._by_key[half.key]
 
@@ -256,7 +282,11 @@ class Relay:
 
     async def _serve(self, node: int, request: Open | Carry) -> int | bool:
         if isinstance(request, Open):
-            return self._connect(node, request)
+            await self.draw_descriptor()
+            try:
+                return self._connect(node, request)
+            finally:
+                self.end_draw()
         if not (half := self._by_key.get(request.key)) or half.serial != request.serial:
             return True  # it has closed, and has said so
         half.node = node
@@ -288,9 +318,11 @@ class Relay:
         self.add(Half(key, sock, node, request.serial, is_here and self._by_key[request.client, True].is_outside))
         return 0
 
-    def stand_in(self, client: Name, listeners: Iterable[Name], *, may_be_copy: bool = True) -> socket.socket:
+    def stand_in(
+        self, client: Name, listeners: Iterable[Name], *, may_be_copy: bool = True, is_copy: bool = False
+    ) -> socket.socket:
         """A connection that the listener takes for the client's."""
-        sock, error = self._names.bound(client, may_be_copy=may_be_copy), errno.ECONNREFUSED
+        sock, error = self._names.bound(client, may_be_copy=may_be_copy, is_copy=is_copy), errno.ECONNREFUSED
         for listener in listeners:
             if (error := sock.connect_ex(self._names.address(listener))) != errno.ECONNREFUSED:
                 break
@@ -324,6 +356,7 @@ class Relay:
     def go_on(self) -> None:
         if not self._is_running:
             self._is_running = True
+            self._note_descriptors()
             for half in self.halves:
                 self._pumps.start(self._pump(half))
 
@@ -336,3 +369,4 @@ class Relay:
             channel.close()
         while self.halves:
             self.halves.pop().sock.close()
+        self._note_descriptors()

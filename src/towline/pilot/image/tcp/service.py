@@ -15,6 +15,7 @@ from towline.pilot.image.records import RankImage
 from towline.pilot.image.tcp.doors import Doors
 from towline.pilot.image.tcp.ends import Ends
 from towline.pilot.image.tcp.names import Name, Names, name_at, plain, widened
+from towline.pilot.image.tcp.rejoining import Rejoining
 from towline.pilot.image.tcp.relay import Relay, Stamps
 
 REAL_TCP_VARIABLE = "TOWLINE_REAL_TCP"
@@ -29,9 +30,9 @@ def carries_tcp(context: NodeContext) -> bool:
 
 class JobTcp:
     def __init__(self, context: NodeContext, stamps: Stamps) -> None:
-        names = Names()
+        names = self._names = Names()
         self._relay = Relay(context, names, stamps)
-        self._doors, self.ends = Doors(self._relay), Ends(context, names, self._relay)
+        self._doors, self.ends = Doors(self._relay), Ends(context, self._relay)
         self._tasks = Tasks(lambda error: context.break_off(f"the job's TCP could not be served: {error!r}"))
         self._listener = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
         with (context.run_dir / "tcp.socket").address() as address:
@@ -48,7 +49,12 @@ class JobTcp:
             except OSError:  # for want of descriptors
                 await asyncio.sleep(_RETRY_S)
             else:
-                self._tasks.start(self._answer(widened(sock), name_at(address)))
+                with contextlib.ExitStack() as unless_drawn:
+                    unless_drawn.enter_context(sock)
+                    await self._relay.draw_descriptor()
+                    unless_drawn.pop_all()
+                answering = self._tasks.start(self._answer(widened(sock), name_at(address)))
+                answering.add_done_callback(lambda _: self._relay.end_draw())
 
     async def _answer(self, sock: socket.socket, client: Name | None) -> None:
         with contextlib.ExitStack() as unless_carried, contextlib.suppress(ConnectionError):
@@ -68,10 +74,12 @@ class JobTcp:
                 return
             sock.send(_ANSWER.pack(error), socket.MSG_NOSIGNAL)
 
-    def restore(self, images: Mapping[int, RankImage], made: Mapping[int, dict[int, int]]) -> None:
-        """Adds descriptors to `made`, by rank and by index among its files. Nothing flows before `go_on`."""
+    def restore(self, images: Mapping[int, RankImage]) -> Rejoining:
+        """Nothing flows before `go_on`."""
         self._relay.hold()
-        self._restored = self.ends.restore(images, made)
+        rejoining = Rejoining(self._names, self._relay, images)
+        self._restored = rejoining.listeners
+        return rejoining
 
     async def settle(self) -> None:
         self._doors.admits = False

@@ -1,0 +1,146 @@
+"""The node's account of the memory that it lends to cuts, for their buffers (image/buffers.py).
+
+- Each job has a claim on what it has asked for and does not use yet. Without a limit, it has one on what it has used at
+  its peak, and on half of what it uses now. Only memory that no job has a claim on is lent.
+- A loan counts from when it is promised, so cuts at the same moment cannot count on the same memory.
+- A job may come, one without a limit may outgrow its claim, and other pilots may share the machine. So a thread watches
+  while anything is lent. It recalls the buffers that are only being kept, and then those of cuts, which fail for that.
+"""
+
+import contextlib
+import os
+import threading
+import weakref
+from collections.abc import Callable, Iterable, Iterator
+from typing import NamedTuple, Protocol
+
+from towline.host.clock import now_s
+from towline.host.resources import spare_bytes
+from towline.pilot import memory
+
+# Of what a job without a limit uses. It has a claim on the first, and a cut is given up for the second.
+_GROWTH_SHARE, _LEAST_GROWTH_SHARE = 1 / 2, 1 / 4
+# So much of what the jobs use stays free beyond their claims, for the proxy's work on a cut. A recall comes at half.
+_CUSHION_SHARE, _SMALL_JOBS_SHARE, _MOST_FOR_SMALL_JOBS_BYTES = 1 / 16, 1 / 4, 256 << 20
+_FASTEST_GROWTH_BYTES_S = 4e9  # of one process
+_SHORTEST_POLL_S, _LONGEST_POLL_S, _COUNT_EVERY_S = 0.005, 0.25, 2.0
+
+
+class Loan(Protocol):
+    is_in_use: bool  # by a cut
+    is_recalled: bool
+
+    @property
+    def unallocated_bytes(self) -> int:
+        """What has been promised to it, and is still free."""
+
+    def empty(self) -> None:
+        """Frees its memory for good. Any thread may call it, at any moment."""
+
+
+class _Claims(NamedTuple):
+    size_bytes: int = 0
+    least_bytes: int = 0
+    used_bytes: int = 0
+    processes: int = 0
+
+    @property
+    def cushion_bytes(self) -> float:
+        return _CUSHION_SHARE * self.used_bytes + min(_SMALL_JOBS_SHARE * self.used_bytes, _MOST_FOR_SMALL_JOBS_BYTES)
+
+
+class NodeMemory:
+    def __init__(self) -> None:
+        self.lock = threading.RLock()  # held from the look at `lendable_bytes` until the loans are made
+        self._jobs: list[JobMemory] = []
+        self._loans = weakref.WeakSet[Loan]()
+        self._claims, self._counted_s = _Claims(), 0.0
+        self._has_news, self._is_watched = threading.Event(), False
+
+    @contextlib.contextmanager
+    def hosting(self, job: "JobMemory") -> Iterator[None]:
+        self._jobs = [*self._jobs, job]
+        self._counted_s = 0.0
+        self._has_news.set()
+        try:
+            yield
+        finally:
+            self._jobs = [each for each in self._jobs if each is not job]
+
+    @property
+    def claimed_bytes(self) -> int:
+        """As last counted."""
+        return self._claims.size_bytes
+
+    def _count(self) -> _Claims:
+        self._counted_s = now_s()
+        self._claims = _Claims(*map(sum, zip(*(job.claims() for job in self._jobs), strict=True)))
+        return self._claims
+
+    def _lent(self) -> list[Loan]:
+        with self.lock:
+            return [loan for loan in self._loans if not loan.is_recalled]
+
+    def lendable_bytes(self) -> int:
+        promised_bytes, claims = sum(loan.unallocated_bytes for loan in self._lent()), self._count()
+        return int(spare_bytes() - promised_bytes - claims.size_bytes - claims.cushion_bytes)
+
+    def lend(self, loans: Iterable[Loan]) -> None:
+        with self.lock:
+            self._loans.update(loans)
+            self._has_news.set()
+            if self._loans and not self._is_watched:
+                threading.Thread(target=self._watch, name="memory", daemon=True).start()
+                self._is_watched = True
+
+    def _watch(self) -> None:
+        while True:
+            self._has_news.clear()
+            with self.lock:
+                if not self._lent():
+                    self._is_watched = False
+                    return
+            wait_s = _LONGEST_POLL_S
+            with contextlib.suppress(OSError):  # for want of a descriptor
+                wait_s = self.recall_if_short()
+            self._has_news.wait(wait_s)
+
+    def recall_if_short(self) -> float:
+        """Returns how long the jobs would need to use up the slack."""
+        if now_s() > self._counted_s + _COUNT_EVERY_S or self._slack_bytes() < 0:  # a job may only have used its claim
+            self._count()
+        if (slack_bytes := self._slack_bytes()) < 0:
+            with self.lock:
+                loans = [loan for loan in self._lent() if not loan.is_in_use] or self._lent()
+                for loan in loans:
+                    loan.is_recalled = True
+            for loan in loans:
+                loan.empty()
+        growing = min(max(self._claims.processes, 1), os.cpu_count() or 1)
+        return min(max(slack_bytes / growing / _FASTEST_GROWTH_BYTES_S, _SHORTEST_POLL_S), _LONGEST_POLL_S)
+
+    def _slack_bytes(self) -> float:
+        """Until the next recall. The spare memory is read first, so that what is allocated meanwhile counts once."""
+        free_bytes, loans, claims = spare_bytes(), self._lent(), self._claims
+        claimed_bytes = claims.least_bytes if all(loan.is_in_use for loan in loans) else claims.size_bytes
+        return free_bytes - sum(loan.unallocated_bytes for loan in loans) - claimed_bytes - claims.cushion_bytes / 2
+
+
+class JobMemory:
+    """One incarnation's entry. `asked_bytes` is for its ranks on this node, and 0 if it has no limit."""
+
+    def __init__(self, node: NodeMemory | None = None, asked_bytes: int = 0) -> None:
+        self.node, self._asked_bytes, self._peak_bytes = node or NodeMemory(), asked_bytes, 0
+        self.first_pids: Callable[[], Iterable[int]] = lambda: ()  # any thread may call it
+
+    def claims(self) -> _Claims:
+        families = [list(map(memory.own_and_freed_bytes, memory.family(pid))) for pid in self.first_pids()]
+        sizes = [each for family in families for each in family]
+        used_bytes = sum(own for own, _ in sizes)
+        if self._asked_bytes:  # a process may share its pages with those that it has forked, so only the largest counts
+            left_bytes = max(0, self._asked_bytes - sum(max(own for own, _ in family) for family in families))
+            return _Claims(left_bytes, left_bytes, used_bytes, len(sizes))
+        self._peak_bytes = max(self._peak_bytes, used_bytes + sum(freed for _, freed in sizes))
+        shares = _GROWTH_SHARE, _LEAST_GROWTH_SHARE
+        size_bytes, least_bytes = (max(self._peak_bytes - used_bytes, int(share * used_bytes)) for share in shares)
+        return _Claims(size_bytes, least_bytes, used_bytes, len(sizes))
