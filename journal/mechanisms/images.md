@@ -55,8 +55,8 @@ from Linux 6.14, and come back on a kernel without them as pages that allow no a
 5. **Store,** while the ranks run on. A thread for each core fingerprints the pages, encodes those that have changed, hashes each chunk,
    and writes it to a pack if the site has them. Where the ranks hold every core, that time is taken from them, evenly.
 
-The buffers double the ranks' memory. They are used only if memory of half their size stays free beside them, on the node and in the pilot's
-control group, and are dropped between cuts once that no longer holds. Otherwise, and for a planned move, the ranks stay parked until their
+The buffers double the ranks' memory. They get only what [the node's account](../node-accounts.md) can lend, and are recalled once a job needs it.
+For what does not fit, and for a planned move, the ranks stay parked until their
 pages are stored, which needs about 300 MB.
 
 | Memory | Stored |
