@@ -35,5 +35,16 @@ def test_a_random_program_through_a_move(shared_home, tmp_path, name):
     assert sorted(user("logs", job).stdout.splitlines()) == sorted(expected.decode().splitlines())
 
 
+def test_a_swap_compares_the_whole_of_a_type_that_is_not_built_in(shared_home, tmp_path):
+    """MPICH's own library refuses such types."""
+    user = Command(shared_home, tmp_path / "run")
+    MPIS[next(name for name in MPIS if "open" in name)].build(
+        Path(__file__).with_name("programs") / "swaps.c", user.cwd
+    )
+    [job] = user("submit", "-n", 2, "--ranks-per-cell", 2, "--", "./model").stdout.split()
+    user("wait", job)
+    assert user("logs", job).stdout == "1 1 10 10\n"
+
+
 def status(user, job):
     return json.loads(user("status", job, "--json").stdout)

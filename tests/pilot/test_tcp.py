@@ -8,7 +8,9 @@ from pathlib import Path
 
 import pytest
 
-from tests.support.patience import Patience
+from tests.pilot.test_descriptors_at_random import until_there
+from tests.support.patience import Patience, patiently
+from towline.pilot.image.records import NodeImages, RankImage, decode
 from towline.protocol.jobs import Cells
 from towline.protocol.orders import CutFailed, Exited, Started, TakeCut
 
@@ -249,3 +251,88 @@ async def test_a_job_may_keep_the_kernels_tcp(rig):
     code = "s = socket.create_server(('127.0.0.1', 0)); print(os.getxattr(s.fileno(), 'system.sockprotoname')[:3])"
     run = rig.launch(await spec_of(rig, 1, code, TOWLINE_REAL_TCP="1"), await rig.add_nodes("a"))
     assert await output_of(rig, run) == ["b'TCP'"]
+
+
+# Rank 1 sends all that the connection takes, and again after each round. Rank 0 reads only at the end.
+SLOW_READER = """
+def numbered(start, end):
+    return b"".join(b"%15d," % at for at in range(start // 16, end // 16 + 1))[start % 16 :][: end - start]
+outside = os.environ["OUTSIDE"]
+if rank == 0:
+    tell("port", (server := socket.create_server(("", 0))).getsockname()[1])
+    sock = server.accept()[0]
+    wait_for(os.environ["GO"])
+    data = sock.makefile("rb").read()
+    print(data == numbered(0, len(data)), len(data) == hear("sent"))
+else:
+    sock, sent, turn = socket.create_connection(("rank-0", hear("port"))), 0, 0
+    while not os.path.exists(os.environ["GO"]):
+        is_asked = os.path.exists(f"{outside}/ask-{turn}")
+        try: sent += sock.send(numbered(sent, sent + 65536), socket.MSG_DONTWAIT)
+        except BlockingIOError:
+            if is_asked and sent > 4 << 20: tell(f"{outside}/sent-{turn}", sent); turn += 1
+            time.sleep(0.01)
+    tell("sent", sent), sock.close()
+"""
+
+
+@pytest.mark.parametrize("moves", [False, True])
+async def test_neither_a_cut_nor_a_move_lets_a_sender_get_further_ahead_of_its_reader(rig, tmp_path, moves):
+    (outside := tmp_path / "outside").mkdir()
+    spec = await spec_of(rig, 2, SLOW_READER, OUTSIDE=str(outside), TOWLINE_WRITABLE=str(outside))
+    run = rig.launch(spec, nodes := await rig.add_nodes("a", "a"))
+    for turn in range(10):
+        (outside / f"ask-{turn}").touch()
+        assert await number_in(outside / f"sent-{turn}") < 20 << 20
+        checkpoint = await run.cut()
+        if moves:
+            await run.stop()
+            await (run := rig.launch(spec, nodes[: 1 + turn % 3], checkpoint)).report(Started)
+    (rig.path / "go").touch()
+    assert await output_of(rig, run) == ["True True"]
+
+
+UNREAD = """
+import fcntl, random
+server, pairs = socket.create_server(("127.0.0.1", 0)), []
+for number in range(12):
+    ends = os.pipe() if number % 3 == 0 else socket.socketpair() if number % 3 == 1 else None
+    ends = ends or (socket.create_connection(server.getsockname()), server.accept()[0])
+    reader, writer = ends if number % 3 == 0 else [end.detach() for end in ends]
+    pairs.append((reader, os.write(writer, random.Random(number).randbytes(60_000 if number % 3 < 2 else 2_000_000))))
+pause()
+print([open(fd, "rb").read(size) == random.Random(number).randbytes(size) for number, (fd, size) in enumerate(pairs)])
+"""
+
+
+async def test_unread_bytes_are_stored_in_chunks_and_not_in_a_manifest(rig):
+    spec, nodes = await spec_of(rig, 1, UNREAD), await rig.add_nodes("a")
+    checkpoint = await cut_at_pause(rig, run := rig.launch(spec, nodes), 1)
+    await run.stop()
+    [manifest] = (await rig._snapshot(checkpoint)).parts["images"]
+    node = decode(await rig.store.reader(checkpoint.sites).get_manifest(manifest), NodeImages)
+    assert not node.ranks and len(decode(node.small_ranks[0], RankImage).unread) > 1
+    (rig.path / "go").touch()
+    assert await output_of(rig, rig.launch(spec, nodes, checkpoint)) == [str([True] * 12)]
+
+
+SHUT_DOWN = """
+server = socket.create_server(("127.0.0.1", 0))
+address = server.getsockname()
+client = socket.create_connection(address) if os.environ["WAITS"] else None
+server.shutdown(socket.SHUT_RDWR)
+open(os.environ["GO"] + "-soon", "w").close(), wait_for(os.environ["GO"])
+try: server.accept()
+except OSError as error: print(errno.errorcode[error.errno], errno.errorcode[socket.socket().connect_ex(address)])
+"""
+
+
+@pytest.mark.parametrize("waits", ["", "a connection"])
+async def test_a_listener_that_was_shut_down_is_saved_as_such(rig, waits):
+    spec = await spec_of(rig, 1, SHUT_DOWN, WAITS=waits, TOWLINE_WRITABLE=str(rig.path))
+    run = rig.launch(spec, nodes := await rig.add_nodes("a"))
+    await patiently(until_there(run, rig.path, "go-soon", 1), 90)
+    checkpoint = await run.cut()
+    await run.stop()
+    (rig.path / "go").touch()
+    assert await output_of(rig, rig.launch(spec, nodes, checkpoint)) == ["EINVAL ECONNREFUSED"]

@@ -74,13 +74,16 @@ static handle element_of(handle type) {
     return element;
 }
 
-/* The same data as a row of that predefined type. It is a copy unless the data is such a row already. */
-static struct data as_row(struct data data, const struct buffer *element) {
-    if (data.type == element->data.type) return data;
+static struct data copy_as_row(struct data data, const struct buffer *element) {
     long count = described(data).total_bytes / element->type_bytes;
     struct data row = {allocate(count * element->type_extent), element->data.type, count};
     convert(data, row);
     return row;
+}
+
+/* The same data as a row of that predefined type. It is a copy unless the data is such a row already. */
+static struct data as_row(struct data data, const struct buffer *element) {
+    return data.type == element->data.type ? data : copy_as_row(data, element);
 }
 
 static int reduce(const char *terms, char *sums, long count, long type, long extent, long op) {
@@ -106,12 +109,16 @@ static int combine(struct data origin, struct data target, handle op) {
     return error;
 }
 
-static int accumulate(const struct access *access, long plain_bytes) {
-    struct data target = access->target, origin = access->origin;
-    bool is_wanted = !access->compared || !memcmp(access->compared, target.start, plain_bytes);
-    char kept[32]; /* callers pass one variable as both the operand and the result */
-    if (origin.start == access->result.start && plain_bytes && plain_bytes <= (long)sizeof kept)
-        origin.start = memcpy(kept, origin.start, plain_bytes);
+/* The type need not be one that `builtin_size` knows. */
+static bool equals_target(const void *compared, struct data target, long plain_bytes) {
+    long bytes = plain_bytes ?: described(target).total_bytes;
+    if (!bytes) die("MPI_Compare_and_swap has a type without a size");
+    return !memcmp(compared, target.start, bytes);
+}
+
+static int accumulate_from(struct data origin, const struct access *access, long plain_bytes) {
+    struct data target = access->target;
+    bool is_wanted = !access->compared || equals_target(access->compared, target, plain_bytes);
     if (access->result.type) copy(target, access->result, plain_bytes);
     if (access->op == MPI_NO_OP || !is_wanted) return 0;
     if (access->op == MPI_REPLACE) {
@@ -120,6 +127,24 @@ static int accumulate(const struct access *access, long plain_bytes) {
     }
     if (!plain_bytes) return combine(origin, target, access->op);
     return reduce(origin.start, target.start, target.count, target.type, plain_bytes / target.count, access->op);
+}
+
+/* Callers pass one variable as both the operand and the result, so such an operand is copied first. */
+static int accumulate(const struct access *access, long plain_bytes) {
+    struct data origin = access->origin;
+    char kept[32];
+    if (!origin.type || origin.start != access->result.start || access->op == MPI_NO_OP)
+        return accumulate_from(origin, access, plain_bytes);
+    if (plain_bytes && plain_bytes <= (long)sizeof kept) {
+        origin.start = memcpy(kept, origin.start, plain_bytes);
+        return accumulate_from(origin, access, plain_bytes);
+    }
+    if (!described(origin).total_bytes) return accumulate_from(origin, access, plain_bytes);
+    struct buffer element = described((struct data){"", element_of(origin.type), 1});
+    origin = copy_as_row(origin, &element);
+    int error = accumulate_from(origin, access, plain_bytes);
+    free(origin.start);
+    return error;
 }
 
 static bool is_absent_or_like(const struct data *side, const struct data *target) {

@@ -158,7 +158,7 @@ def _site(trace: Trace, site: Site, options: Options, timing: Timing) -> SiteCon
     config.provider = LabConfig(
         address=f"unix:lab/queues/{name}/socket", poll_s=timing.lease_s / 4, timeout_s=timing.lease_s
     )
-    config.node_path = f"/tmp/{name}"
+    config.node_path, config.memory_per_node_bytes = f"/tmp/{name}", int(site.memory_per_node_bytes or 0) or None
     config.writable, config.deliver_roots = options.shared, options.deliver_roots
     config.agents = [
         AgentConfig(address=f"{addresses.agent(index)}:7100", path=f"sites/{name}/agent-{name}-{index}")

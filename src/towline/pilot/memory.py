@@ -5,9 +5,10 @@ import mmap
 import re
 from collections.abc import Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 _RANK_OOM_SCORE = 500
-_SIZES = re.compile(rb"VmHWM:\s*(\d+) kB\nVmRSS:\s*(\d+) kB\nRssAnon:\s*(\d+)")
+_SIZES = re.compile(rb"VmHWM:\s*(\d+) kB\nVmRSS:\s*(\d+) kB\nRssAnon:\s*(\d+).*\n.*\nRssShmem:\s*(\d+)")
 
 
 def family(pid: int) -> Iterator[int]:
@@ -27,13 +28,18 @@ def own_bytes(pid: int) -> int:
     return (int(resident) - int(shared)) * mmap.PAGESIZE
 
 
-def own_and_freed_bytes(pid: int) -> tuple[int, int]:
-    """The second is how far its resident memory lies below its peak."""
+class Sizes(NamedTuple):
+    own_bytes: int = 0
+    shared_bytes: int = 0  # of shared memory
+    below_peak_bytes: int = 0
+
+
+def sizes_of(pid: int) -> Sizes:
     with contextlib.suppress(OSError), open(f"/proc/{pid}/status", "rb", buffering=0) as status:
         if found := _SIZES.search(status.read()):
-            peak, resident, own = (int(size) << 10 for size in found.groups())
-            return own, peak - resident
-    return 0, 0
+            peak, resident, own, shared = (int(size) << 10 for size in found.groups())
+            return Sizes(own, shared, peak - resident)
+    return Sizes()
 
 
 def resident_bytes(pid: int) -> int:

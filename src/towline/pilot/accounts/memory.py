@@ -8,6 +8,8 @@
 """
 
 import contextlib
+import functools
+import math
 import os
 import threading
 import weakref
@@ -15,7 +17,7 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple, Protocol
 
 from towline.host.clock import now_s
-from towline.host.resources import spare_bytes
+from towline.host.resources import memory_limit_bytes, spare_bytes
 from towline.pilot import memory
 
 # Of what a job without a limit uses. It has a claim on the first, and a cut is given up for the second.
@@ -31,6 +33,9 @@ class Loan(Protocol):
     is_recalled: bool
 
     @property
+    def used_bytes(self) -> int: ...
+
+    @property
     def unallocated_bytes(self) -> int:
         """What has been promised to it, and is still free."""
 
@@ -42,6 +47,7 @@ class _Claims(NamedTuple):
     size_bytes: int = 0
     least_bytes: int = 0
     used_bytes: int = 0
+    resident_bytes: int = 0  # with shared memory
     processes: int = 0
 
     @property
@@ -50,7 +56,10 @@ class _Claims(NamedTuple):
 
 
 class NodeMemory:
-    def __init__(self) -> None:
+    """`size_bytes` is what the pilot has been granted, which its queue may enforce by other means than the kernel."""
+
+    def __init__(self, size_bytes: float = math.inf) -> None:
+        self.size_bytes = size_bytes
         self.lock = threading.RLock()  # held from the look at `lendable_bytes` until the loans are made
         self._jobs: list[JobMemory] = []
         self._loans = weakref.WeakSet[Loan]()
@@ -72,6 +81,28 @@ class NodeMemory:
         """As last counted."""
         return self._claims.size_bytes
 
+    @functools.cached_property
+    def _kernel_allows_more(self) -> bool:
+        return self.size_bytes < memory_limit_bytes()
+
+    def _spare_bytes(self) -> float:
+        if not self._kernel_allows_more:
+            return spare_bytes()
+        lent_bytes = sum(loan.used_bytes for loan in self._lent())
+        return min(spare_bytes(), self.size_bytes - self._claims.used_bytes - lent_bytes)
+
+    def may_be_overfull(self) -> bool:
+        """Whether its jobs may use more than the pilot was granted. Pages that processes share count for each."""
+        if self._kernel_allows_more and now_s() > self._counted_s + _COUNT_EVERY_S / 4:
+            self._count()
+        return self._kernel_allows_more and self._claims.resident_bytes > self.size_bytes
+
+    def is_overfull_for(self, job: "JobMemory") -> bool:
+        """By the jobs' `counted_bytes`. That is the fault of the one that is furthest above its share."""
+        worst = max(jobs := self._jobs, key=lambda each: each.counted_bytes - each.share_bytes, default=None)
+        is_over = sum(each.counted_bytes for each in jobs) > self.size_bytes
+        return is_over and worst is job and job.counted_bytes > job.share_bytes
+
     def _count(self) -> _Claims:
         self._counted_s = now_s()
         self._claims = _Claims(*map(sum, zip(*(job.claims() for job in self._jobs), strict=True)))
@@ -83,7 +114,7 @@ class NodeMemory:
 
     def lendable_bytes(self) -> int:
         promised_bytes, claims = sum(loan.unallocated_bytes for loan in self._lent()), self._count()
-        return int(spare_bytes() - promised_bytes - claims.size_bytes - claims.cushion_bytes)
+        return int(self._spare_bytes() - promised_bytes - claims.size_bytes - claims.cushion_bytes)
 
     def lend(self, loans: Iterable[Loan]) -> None:
         with self.lock:
@@ -121,26 +152,29 @@ class NodeMemory:
 
     def _slack_bytes(self) -> float:
         """Until the next recall. The spare memory is read first, so that what is allocated meanwhile counts once."""
-        free_bytes, loans, claims = spare_bytes(), self._lent(), self._claims
+        free_bytes, loans, claims = self._spare_bytes(), self._lent(), self._claims
         claimed_bytes = claims.least_bytes if all(loan.is_in_use for loan in loans) else claims.size_bytes
         return free_bytes - sum(loan.unallocated_bytes for loan in loans) - claimed_bytes - claims.cushion_bytes / 2
 
 
 class JobMemory:
-    """One incarnation's entry. `asked_bytes` is for its ranks on this node, and 0 if it has no limit."""
+    """One incarnation's entry, for its ranks on this node. `asked_bytes` is 0 if it has no limit."""
 
-    def __init__(self, node: NodeMemory | None = None, asked_bytes: int = 0) -> None:
+    def __init__(self, node: NodeMemory | None = None, asked_bytes: int = 0, share_of_slots: float = 1.0) -> None:
         self.node, self._asked_bytes, self._peak_bytes = node or NodeMemory(), asked_bytes, 0
+        self.share_bytes = asked_bytes or share_of_slots * self.node.size_bytes
+        self.counted_bytes = 0  # with shared pages counted once. It is kept up only while the node may be overfull
         self.first_pids: Callable[[], Iterable[int]] = lambda: ()  # any thread may call it
 
     def claims(self) -> _Claims:
-        families = [list(map(memory.own_and_freed_bytes, memory.family(pid))) for pid in self.first_pids()]
+        families = [list(map(memory.sizes_of, memory.family(pid))) for pid in self.first_pids()]
         sizes = [each for family in families for each in family]
-        used_bytes = sum(own for own, _ in sizes)
+        used_bytes = sum(each.own_bytes for each in sizes)
+        facts = used_bytes, used_bytes + sum(each.shared_bytes for each in sizes), len(sizes)
         if self._asked_bytes:  # a process may share its pages with those that it has forked, so only the largest counts
-            left_bytes = max(0, self._asked_bytes - sum(max(own for own, _ in family) for family in families))
-            return _Claims(left_bytes, left_bytes, used_bytes, len(sizes))
-        self._peak_bytes = max(self._peak_bytes, used_bytes + sum(freed for _, freed in sizes))
+            left_bytes = max(0, self._asked_bytes - sum(max(each.own_bytes for each in family) for family in families))
+            return _Claims(left_bytes, left_bytes, *facts)
+        self._peak_bytes = max(self._peak_bytes, used_bytes + sum(each.below_peak_bytes for each in sizes))
         shares = _GROWTH_SHARE, _LEAST_GROWTH_SHARE
         size_bytes, least_bytes = (max(self._peak_bytes - used_bytes, int(share * used_bytes)) for share in shares)
-        return _Claims(size_bytes, least_bytes, used_bytes, len(sizes))
+        return _Claims(size_bytes, least_bytes, *facts)

@@ -179,7 +179,8 @@ def capture_rank(
     image.files, image.pipes, image.sockets = captured.files.files, captured.files.pipes, captured.files.sockets.ends
     image.memfd_names, image.memfd_seals = captured.files.memfd_names, captured.files.memfd_seals
     captured.files.name_shared_memory(image, node.made_in_shared_memory.get(captured.rank, ()))
-    image.unnamed = [None] * len(captured.files.unnamed)  # until their contents are stored
+    image.unnamed = [None] * len(captured.files.unnamed)  # until their contents are stored, as is the next
+    image.unread = [] if captured.files.unread.file else None
 
 
 def _is_the_program(pid: int, tree: Sequence[int]) -> bool:

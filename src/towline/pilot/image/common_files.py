@@ -25,7 +25,7 @@ class CommonFiles:
             return open_alone()
         with self._lock:
             if self._tcp and file.tcp:
-                return self._tcp.open(file.tcp, file.flags)
+                return self._tcp.open(rank, file.tcp, file.flags)
             if not (first := file.first_holder):
                 return self._named_pipes[rank].pop(index)
             if first not in self._opened:

@@ -243,9 +243,10 @@ class FrozenImages:
         image = captured.image
         image.copies = [copies[path] for path in captured.outside_files]
         image.unnamed = [await put_file(writer, file) if file else None for file in captured.files.unnamed]
+        image.unread = await put_file(writer, unread) if (unread := captured.files.unread.file) else None
         # In the order in which a restore reads them, since a copy brings them in this order.
         chunks = [chunk for copy in image.copies for chunk in copy.chunks or ()]
-        chunks += [chunk for file in image.unnamed for chunk in file or ()]
+        chunks += [chunk for file in (image.unread, *image.unnamed) for chunk in file or ()]
         chunks += [use.chunk for p in captured.processes if p.state.memory for use in p.state.memory.chunks]
         return StoredRank(captured.rank, msgspec.msgpack.encode(image), chunks)
 

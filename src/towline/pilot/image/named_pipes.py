@@ -51,9 +51,9 @@ def has_writer(pipe: os.stat_result, reader: int) -> bool:
 
 
 def reopen(
-    images: Mapping[int, RankImage], open_at: Callable[[Place, int], int], fill: Callable[[int, Pipe], None]
+    images: Mapping[int, RankImage], open_at: Callable[[Place, int], int], fill: Callable[[int, int, Pipe], None]
 ) -> dict[int, Opened]:
-    """By rank. The caller closes the descriptors."""
+    """By rank. `fill` takes a rank, a descriptor and the rank's record. The caller closes the descriptors."""
     users: dict[Place, list[tuple[int, int, OpenFile]]] = {}
     for rank, image in images.items():
         for index, file in enumerate(image.files):
@@ -75,7 +75,7 @@ def reopen(
             last = [each for each in files if not (is_written or each[2].offset)]
             with open(open_at(place, os.O_RDONLY | os.O_NONBLOCK), "rb"):  # it keeps the bytes meanwhile
                 with open(open_at(place, os.O_WRONLY | os.O_NONBLOCK), "wb") as writer:
-                    fill(writer.fileno(), images[rank].pipes[first.number])
+                    fill(rank, writer.fileno(), images[rank].pipes[first.number])
                     for each in (each for each in files if each not in last):
                         open_for(*each)
                 for each in last:

@@ -28,6 +28,7 @@ from towline.pilot.image.refusals import UnknownState, Unsupported
 from towline.pilot.image.shared_objects import Holder, SharedObjects
 from towline.pilot.image.sockets import Sockets
 from towline.pilot.image.tcp.ends import Ends
+from towline.pilot.image.unread import Unread
 from towline.pilot.process import procfs
 from towline.pilot.process.node_objects import SHARED_MEMORY_DIR, is_shared_memory
 from towline.pilot.process.remote_process import RemoteProcess
@@ -66,6 +67,10 @@ class NodeFiles:
         if why_not := self.descriptors.draw_for_cut(Use.FILES, self._copies):
             raise CannotCut(why_not)
 
+    def new_file(self) -> BinaryIO:
+        self.draw_descriptor()
+        return tempfile.TemporaryFile(dir=self.spill_dir)
+
     def is_in_writable(self, path: bytes) -> bool:
         return (path + b"/").startswith(self.writable) and not self.roots.place(path).root
 
@@ -81,7 +86,7 @@ class OpenFiles:
         self._rank, self.cell = rank, cell
         self.files: list[OpenFile] = []
         self.pipes: list[Pipe] = []
-        self.sockets = Sockets()
+        self.sockets, self.unread = Sockets(), Unread(node.new_file)
         self.unnamed: list[BinaryIO | None] = []
         self.unnamed_numbers: dict[Identity, int] = {}
         self.memfd_names: dict[int, bytes] = {}
@@ -93,7 +98,7 @@ class OpenFiles:
         self._pipe_numbers: dict[Identity, int] = {}
 
     def close(self) -> None:
-        for file in filter(None, self.unnamed):
+        for file in filter(None, (*self.unnamed, self.unread.file)):
             file.close()
 
     def number_unnamed(self, file: Identity, path: bytes, *, writable: bool) -> int:
@@ -178,7 +183,7 @@ class OpenFiles:
                 raise UnknownState("has a pipe in packet mode. Make it without O_DIRECT")
             file.kind, file.number = "pipe", self._pipe_numbers.setdefault(identity(found), len(self.pipes))
             if file.number == len(self.pipes):
-                self.pipes.append(_peek(handle))
+                self.pipes.append(self.unread.put_away(_peek(handle)))
             if place.root:
                 file.kind, file.place = "named_pipe", place
                 with remote.session():
@@ -209,9 +214,12 @@ class OpenFiles:
         with _borrow_socket(remote, fd) as copy:
             file.tcp = self.node.tcp.save(copy) if self.node.tcp else None
             file.kind = "tcp" if file.tcp else "socket"
-            if not file.tcp:
+            if file.tcp:
+                for end in (file.tcp, *file.tcp.waiting):
+                    self.unread.put_away(end)
+            else:
                 file.number = self.sockets.add(copy, functools.partial(_borrow_socket, remote, fd))
-                self._check_address(remote.pid, self.sockets.ends[file.number].listens_at)
+                self._check_address(remote.pid, self.unread.put_away(self.sockets.ends[file.number]).listens_at)
 
     def _check_address(self, pid: int, address: bytes | None) -> None:
         """A listener comes back only if its path will lead to the same place on the next node."""
@@ -269,9 +277,8 @@ class OpenFiles:
         return spare
 
     def _spill(self, handle: str) -> BinaryIO:
-        self.node.draw_descriptor()
         with contextlib.ExitStack() as on_error:
-            copy = on_error.enter_context(tempfile.TemporaryFile(dir=self.node.spill_dir))
+            copy = on_error.enter_context(self.node.new_file())
             sparse.copy(handle, copy)
             on_error.pop_all()
         return copy

@@ -4,7 +4,7 @@ import mmap
 import os
 import socket
 import stat
-from typing import Literal, TypeVar
+from typing import ClassVar, Literal, TypeVar
 
 import msgspec
 
@@ -104,14 +104,23 @@ class Memory(Record):
     chunks: list[ChunkUse]
 
 
-class TcpEnd(Record):
+class HoldsBytes(Record, kw_only=True):
+    """A pipe or socket, with fields of bytes that wait in it: see unread.py."""
+
+    BYTES: ClassVar[tuple[str, ...]] = ("data",)
+    elsewhere: dict[str, tuple[int, int]] = {}  # by field: their offset and length in the rank's `unread`
+
+
+class TcpEnd(HoldsBytes):
     """A socket for TCP within the job: see pilot/image/tcp/."""
 
+    BYTES: ClassVar[tuple[str, ...]] = ("data", "unsent")
     state: Literal["fresh", "bound", "listening", "connected"]
     name: bytes = b""  # a `struct tcp_name`. An accepted socket has its listener's
     client: bytes = b""  # of an accepted socket: the name of the other end
     data: bytes = b""  # yet to be read here
-    at_end: bool = False  # nothing more can arrive
+    unsent: bytes = b""  # written here, and yet to be taken by the relay. They follow the other end's `data`
+    at_end: bool = False  # nothing more can arrive. A listener has then been shut down
     is_alone: bool = False  # the other end has closed
     waiting: list["TcpEnd"] = []  # of a listener: the connections that it has yet to accept
     options: dict[int, bytes] = {}  # of SOL_SOCKET
@@ -169,12 +178,12 @@ class Descriptor(msgspec.Struct, array_like=True):
     locks: list[Lock]
 
 
-class Pipe(Record):
+class Pipe(HoldsBytes):
     capacity_bytes: int
     data: bytes
 
 
-class SocketEnd(Record):
+class SocketEnd(HoldsBytes):
     peer: int | None = None  # None: the other end has hung up
     type: int = socket.SOCK_STREAM.value
     data: bytes = b""  # yet to be read here
@@ -256,6 +265,7 @@ class RankImage(Record):
     filters: SavedFilters | None = None
     # For each of `unnamed` that other ranks of its cell have too: the first such rank, and its number for the file.
     shared_in_cell: dict[int, tuple[int, int]] = {}
+    unread: list[Digest] | None = None  # the chunks of the file with the bytes that are `elsewhere`
 
 
 class NodeImages(Record):

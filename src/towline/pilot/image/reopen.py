@@ -33,6 +33,7 @@ from towline.pilot.image.records import (
     RankImage,
 )
 from towline.pilot.image.sockets import reconnect
+from towline.pilot.image.unread import with_bytes
 from towline.pilot.image.writable_files import WritableFiles
 from towline.pilot.process import procfs
 from towline.pilot.process.layout import SCRATCH_START
@@ -51,6 +52,7 @@ def reopen_all(
     unnamed: Sequence[BinaryIO],
     host_pids: Mapping[int, int],
     writable: WritableFiles,
+    unread: BinaryIO | None,
     open_in_common: Callable[[int, OpenFile, Callable[[], int]], int],
 ) -> None:
     """`open_in_common` is `CommonFiles.open`, for this rank."""
@@ -91,9 +93,11 @@ def reopen_all(
     for (kind, number), indices in itertools.groupby(sorted(range(len(image.files)), key=object_of), object_of):
         with contextlib.ExitStack() as stack:
             if kind == "pipe":
-                pipe = stack.enter_context(_refill(image.pipes[number]))
+                pipe = stack.enter_context(_refill(with_bytes(image.pipes[number], unread)))
             elif kind == "socket":
-                sockets = {each: stack.enter_context(end) for each, end in reconnect(image.sockets, number).items()}
+                sockets = {
+                    each: stack.enter_context(end) for each, end in reconnect(image.sockets, number, unread).items()
+                }
             for index in indices:
                 fd = open_in_common(index, image.files[index], functools.partial(open_alone, index, stack))
                 try:
@@ -114,8 +118,13 @@ def reopen_all(
                 _take(remote, descriptor.number, lock)
 
 
-def reopen_named_pipes(images: Mapping[int, RankImage], roots: Roots) -> dict[int, named_pipes.Opened]:
-    return named_pipes.reopen(images, lambda at, flags: open_despite_modes(roots.path(at), flags, roots.fence), _fill)
+def reopen_named_pipes(
+    images: Mapping[int, RankImage], roots: Roots, unread: Mapping[int, BinaryIO]
+) -> dict[int, named_pipes.Opened]:
+    def fill(rank: int, write_end: int, pipe: Pipe) -> None:
+        _fill(write_end, with_bytes(pipe, unread.get(rank)))
+
+    return named_pipes.reopen(images, lambda at, flags: open_despite_modes(roots.path(at), flags, roots.fence), fill)
 
 
 def _listen(remote: RemoteProcess, fd: int, address: bytes) -> None:

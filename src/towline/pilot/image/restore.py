@@ -134,7 +134,7 @@ def descriptors_to_restore(images: Mapping[int, RankImage], cells: NodeCells) ->
         )
     return {
         Use.PROCESSES: sum(len(image.processes[1:]) for image in images.values()),
-        Use.FILES: len(kept),
+        Use.FILES: len(kept) + sum(image.unread is not None for image in images.values()),
         Use.CONNECTIONS: sum(map(descriptors_to_rejoin, by_cell.values())),
     }
 
@@ -174,6 +174,7 @@ class Restoration:
     _of_cells: dict[Holder, BinaryIO] = field(default_factory=dict)
     _making: asyncio.Lock = field(default_factory=asyncio.Lock)
     _cells_stack: contextlib.ExitStack = field(default_factory=contextlib.ExitStack)
+    _unread: dict[int, BinaryIO] = field(default_factory=dict)  # by rank: see unread.py
     _common: CommonFiles = field(default_factory=lambda: CommonFiles({}, {}, None))
     _windows: Windows = field(default_factory=Windows)
     _fetching: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(_CHUNKS_AT_ONCE))
@@ -188,6 +189,8 @@ class Restoration:
             self._restorers.popitem()[1].remote.dismiss()
         self.writable.close()
         self._common.close()
+        while self._unread:
+            self._unread.popitem()[1].close()
         self._cells_stack.close()
         self.context.descriptors.note(Use.FILES, 0)
 
@@ -205,11 +208,17 @@ class Restoration:
             except OSError as error:
                 raise CannotRestore(f"rank {ranks[0]} could not be rebuilt: {error}") from error
             self._restorers.update(zip(ranks, started, strict=True))
+        await together(self._get_unread(rank, image.unread) for rank, image in self.images.items() if image.unread)
         try:
-            named_pipes = reopen_named_pipes(self.images, self.roots)
+            named_pipes = reopen_named_pipes(self.images, self.roots, self._unread)
         except OSError as error:
             raise CannotRestore(f"a named pipe could not be opened again: {naming_the_limit(error)}") from error
-        self._common = CommonFiles(self.images, named_pipes, self.tcp.restore(self.images) if self.tcp else None)
+        tcp = self.tcp.restore(self.images, self._unread) if self.tcp else None
+        self._common = CommonFiles(self.images, named_pipes, tcp)
+
+    async def _get_unread(self, rank: int, chunks: list[Digest]) -> None:
+        self._unread[rank] = tempfile.TemporaryFile(dir=self.context.data_dir)  # noqa: SIM115
+        await get_file(self.context.reader, chunks, self._unread[rank])
 
     def finish(self) -> None:
         """Call it after the last `restore`. Before that, a seal or a mode would keep a cell's other ranks out."""
@@ -247,7 +256,7 @@ class Restoration:
                 rebuild.move_channel(remote, own)
             host_pids = {known: remote.pid for known, remote in remotes.items()}
             in_common = functools.partial(self._common.open, rank)
-            places = self.roots, copies, unnamed, host_pids, self.writable, in_common
+            places = self.roots, copies, unnamed, host_pids, self.writable, self._unread.get(rank), in_common
             async with self._reopening:
                 with stdio() as fds:
                     await self._run(reopen_all, image, descriptors, fds, *places)

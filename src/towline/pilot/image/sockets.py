@@ -10,9 +10,11 @@ import select
 import socket
 import termios
 from collections.abc import Callable, Iterable, Sequence
+from typing import BinaryIO
 
 from towline.pilot.image.records import SocketEnd
 from towline.pilot.image.refusals import Unsupported
+from towline.pilot.image.unread import with_bytes
 
 # libc keeps these open after looking up a user or logging a line, and connects again when it finds one closed.
 HOST_SERVICES = ("/var/lib/sss/", "/run/nscd/", "/var/run/nscd/", "/var/run/nslcd/", "/run/systemd/", "/dev/log")
@@ -145,7 +147,7 @@ def _peek_messages(copy: socket.socket) -> list[bytes]:
     return messages
 
 
-def reconnect(ends: Sequence[SocketEnd], number: int) -> dict[int, socket.socket]:
+def reconnect(ends: Sequence[SocketEnd], number: int, unread: BinaryIO | None) -> dict[int, socket.socket]:
     """That socket and its peer, by their numbers, filled as they were. A listener has yet to be bound."""
     end = ends[number]
     if end.listens_at is not None:
@@ -154,7 +156,7 @@ def reconnect(ends: Sequence[SocketEnd], number: int) -> dict[int, socket.socket
         sock, other = socket.socketpair(type=end.type)
         made = {number: sock} if end.peer is None else {number: sock, end.peer: other}
         for each, sender in zip(made, (other, sock), strict=False):
-            _fill(sender, [ends[each].data] if ends[each].data else ends[each].messages)
+            _fill(sender, [data] if (data := with_bytes(ends[each], unread).data) else ends[each].messages)
         for each in (each for each in made if ends[each].at_end):
             made[each].shutdown(socket.SHUT_RD)
         if end.peer is None:

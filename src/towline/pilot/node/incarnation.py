@@ -120,7 +120,6 @@ class NodeIncarnation:
         self._cleanup.callback(self._pages.free)
         self._knows_its_start = self._reads_ahead = False
         self._times, self._pace = Stopwatch(), PaceMeter()
-        asked_bytes = sum(self._spec.size_at(rank).memory_bytes or 0 for rank in launch.nodes[node].ranks)
         self.context = NodeContext(
             launch=launch,
             node=node,
@@ -145,7 +144,7 @@ class NodeIncarnation:
             blame_disk=node_resources.health.note_refusal,
             fence=makers.fence(node_resources.home, launch, node),
             descriptors=self._descriptors_for(launch.nodes[node].ranks),
-            memory=JobMemory(node_resources.memory, asked_bytes),
+            memory=self._memory_for(launch.nodes[node].ranks),
         )
         self._cleanup.callback(self.context.fence.close)
         self.desk = QueueDesk(self.context)
@@ -166,6 +165,10 @@ class NodeIncarnation:
         loop, resources, spec = asyncio.get_running_loop(), self._node_resources, self._spec
         most_slots = min(resources.slots, spec.slots_of(range(min(spec.ranks, resources.slots))))
         return JobDescriptors(resources.descriptors, len(ranks), spec.slots_of(ranks), most_slots, stop)
+
+    def _memory_for(self, ranks: Sequence[int]) -> JobMemory:
+        resources, asked_bytes = self._node_resources, sum(self._spec.size_at(at).memory_bytes or 0 for at in ranks)
+        return JobMemory(resources.memory, asked_bytes, min(1.0, self._spec.slots_of(ranks) / resources.slots))
 
     def _hold_network_directory(self) -> Path | None:
         if self._network == TCP or not (directory := self.makers.network_directory(incarnation_id(self._launch).hex)):

@@ -9,7 +9,7 @@ import itertools
 import logging
 import os
 import signal
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 from towline.batch.variables import known_id
@@ -47,7 +47,7 @@ from towline.pilot.node.success.mpi_start import ModelMarks
 from towline.pilot.node.verdict import Ending, with_stderr
 from towline.pilot.node.watch.diagnosis import Diagnosis
 from towline.pilot.node.watch.memory_limits import Allowance, MemoryLimits
-from towline.pilot.node.watch.memory_use import use_above
+from towline.pilot.node.watch.memory_use import overfills_node, use_above
 from towline.pilot.process import job_input, layout, procfs
 from towline.pilot.process.pids import rank_of
 from towline.pilot.software.bundles import read_settings, read_submitter
@@ -530,7 +530,7 @@ class RankProcesses:
         return self._oom_seen_s is not None and now_s() - self._oom_seen_s < 10 * MEMORY_CHECK_S
 
     async def outgrown_memory(self) -> tuple[int, Failure]:
-        """Waits until ranks use more than the job asked for. Meanwhile it keeps `oom_killed` up to date."""
+        """Waits until ranks use more than their job or pilot asked for. Meanwhile it keeps `oom_killed` current."""
         limits = MemoryLimits(self._spec, self._context.launch.level)
         has_limits = any(self._spec.size_at(slot).memory_bytes for slot in self._cores)
         while True:
@@ -543,11 +543,34 @@ class RankProcesses:
             for allowance, families in sharers.items():
                 pids = [pid for family in families.values() for pid in family]
                 if allowance.size_bytes and (used := await use_above(allowance.size_bytes, pids, self._context)):
-                    rank = max(families.items(), key=lambda pair: sum(map(memory.own_bytes, pair[1])))[0]
-                    if largest := self._steps.find(rank):  # its step may have ended during the count
-                        largest.has_outgrown_memory = True
-                        text = allowance.excess_text(self._name_of(rank), len(families), used)
-                        return rank, Failure(text=with_stderr(text, self.stderr_tail(rank)))
+                    text = functools.partial(allowance.excess_text, ranks=len(families), used_bytes=used)
+                    if found := self._blame_largest(families, text):
+                        return found
+            if found := await self._has_overfilled_node():
+                return found
+
+    async def _has_overfilled_node(self) -> tuple[int, Failure] | None:
+        def text(largest: str) -> str:
+            return (
+                f"{largest} ran out of memory: the job uses {entry.counted_bytes >> 20} MiB of a node that has"
+                f" {int(entry.node.size_bytes) >> 20} MiB for all its jobs. Ask for its memory with --memory-per-rank"
+            )
+
+        entry, families = self._context.memory, {}
+        for rank, pids in self._processes_by_rank().items() if entry.node.may_be_overfull() else ():
+            if (each := self._steps.find(rank)) and not each.has_outgrown_memory:
+                families[rank] = pids
+        is_to_blame = await overfills_node([pid for pids in families.values() for pid in pids], self._context)
+        return self._blame_largest(families, text) if is_to_blame else None
+
+    def _blame_largest(
+        self, families: Mapping[int, Sequence[int]], text: Callable[[str], str]
+    ) -> tuple[int, Failure] | None:
+        rank = max(families, key=lambda rank: sum(map(memory.own_bytes, families[rank])))
+        if not (largest := self._steps.find(rank)):  # its step may have ended during the count
+            return None
+        largest.has_outgrown_memory = True
+        return rank, Failure(text=with_stderr(text(self._name_of(rank)), self.stderr_tail(rank)))
 
     def _processes_by_rank(self) -> dict[int, list[int]]:
         """A job of an earlier release was never charged for orphans, or for the children of other threads."""

@@ -29,6 +29,7 @@ from towline.net.interfaces import address_faster_than, fastest_address
 from towline.net.network import Network
 from towline.net.sockets import UNIX, join_address, split_address
 from towline.pilot.access_times import keep_renewing
+from towline.pilot.accounts.memory import NodeMemory
 from towline.pilot.directories import MEMORY_PATH, NodeDirectories
 from towline.pilot.fabric.network.choice import choose_network
 from towline.pilot.fence import why_no_fence
@@ -62,6 +63,11 @@ def _memory_bytes(site: SiteConfig) -> int:
     """A queue's script may name a limit that the queue enforces by other means than a control group."""
     granted_bytes = int(os.environ.get("TOWLINE_MEMORY_MB") or 0) << 20
     return site.memory_per_node_bytes or min(filter(None, (granted_bytes, memory_limit_bytes())))
+
+
+def _is_memory_binding(site: SiteConfig) -> bool:
+    """Many a queue grants a default amount that nothing enforces, and jobs there may well use more."""
+    return bool(site.memory_per_node_bytes or int(os.environ.get("TOWLINE_OVER_MEMORY_KILL") or 0))
 
 
 def _warn_on_signals(site: SiteConfig, proxy: Proxy) -> None:
@@ -118,6 +124,8 @@ async def serve(args: argparse.Namespace) -> None:
         await health.checked()
         directories.raise_unless_made_or_sick()
         node_resources = NodeResources(home, slots, memory_bytes, directories.paths, connections, store, shared, health)
+        if _is_memory_binding(site):
+            node_resources.memory = NodeMemory(memory_bytes)
         proxy = Proxy(network, node_resources, args.pilot, args.node, _process_started_s())
         loop = asyncio.get_running_loop()
         if isinstance(site.provider, LocalConfig):  # first, or `down` could take this for an early release's proxy

@@ -204,6 +204,7 @@ class SlurmProvider:
         granted_mb = "${SLURM_MEM_PER_NODE:-$((SLURM_MEM_PER_CPU * SLURM_CPUS_ON_NODE))}"
         wants_all = re.search(r"(^| )--mem[= ]0[KMGT]?( |$)", " ".join(self._config.options))
         start = f"""export TOWLINE_MEMORY_MB={_LEAST_NODE_MEMORY if wants_all else granted_mb}
+export TOWLINE_OVER_MEMORY_KILL=$(scontrol show config 2>/dev/null | grep -Ec '[ ,]OverMemoryKill')
 unset SLURM_CLUSTERS SLURM_MEM_PER_CPU SLURM_MEM_PER_NODE
 export SLURM_OOM_KILL_STEP=0  # the proxy must outlive a rank that runs out of memory, to report it
 {srun}"""

@@ -54,6 +54,18 @@ def _take_all(sock: socket.socket) -> bytes:
     return b"".join(pieces)
 
 
+def _turn_away_waiting(listener: socket.socket) -> list[TcpEnd]:
+    """TCP does that when a listener is shut down. It changes their clients, which may have been saved already."""
+    count = 0
+    with contextlib.suppress(OSError):  # a listener that is shut down does not wait
+        while True:
+            listener.accept()[0].close()
+            count += 1
+    if count:
+        raise CannotCut("connections were waiting at a listener that has been shut down. Try again")
+    return []
+
+
 class Ends:
     def __init__(self, context: NodeContext, relay: Relay) -> None:
         self._relay, self._node = relay, context.node
@@ -75,7 +87,8 @@ class Ends:
         end = TcpEnd(state="bound", name=name, options=options_of(sock, _KEPT))
         del end.options[socket.SO_SNDBUF]  # it is as large as each node allows
         if sock.getsockopt(socket.SOL_SOCKET, socket.SO_ACCEPTCONN):
-            end.state, end.waiting = "listening", self._save_waiting(sock, name)
+            end.state, end.at_end = "listening", bool(events_of(sock) & select.POLLRDHUP)
+            end.waiting = _turn_away_waiting(sock) if end.at_end else self._save_waiting(sock, name)
         elif fields_of(name).kind == IS_CLIENT:
             self._save_connected(sock, end, (name, True))
         else:
@@ -93,6 +106,7 @@ class Ends:
             return
         if half := self._relay.half_of(key, sock):
             self._add_held(end, half)
+            end.unsent = b"" if end.is_alone else waiting_in(half.sock)
         else:
             self._joined_by_kernel.add(key)
 
@@ -104,14 +118,17 @@ class Ends:
 
     def _save_waiting(self, listener: socket.socket, name: Name) -> list[TcpEnd]:
         """Only accepting a connection shows its bytes, and none can be put back. So the relay takes it over."""
+        taken: list[socket.socket] = []
+        why_not = None
         try:
-            taken: list[socket.socket] = []
-            why_not = None
             while events_of(listener) & select.POLLIN and not (why_not := self._relay.draw_for_cut(2 * len(taken) + 2)):
                 taken.append(widened(listener.accept()[0]))
             halves = [self._put_back(sock, _client_of(sock), name) for sock in taken]
         except (OSError, Unsupported) as error:
-            self._loop.call_soon_threadsafe(self._break_off, f"a connection was lost before it was accepted: {error}")
+            if taken:
+                self._loop.call_soon_threadsafe(
+                    self._break_off, f"a connection was lost before it was accepted: {error}"
+                )
             raise
         if why_not:
             raise CannotCut(why_not)

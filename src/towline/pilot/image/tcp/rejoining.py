@@ -4,13 +4,16 @@ import fcntl
 import os
 import socket
 from collections.abc import Iterable, Mapping
+from typing import BinaryIO
 
 from towline.host.layouts.tcp import LEAST_DIRECT_BYTES
 from towline.pilot.image.records import RankImage, TcpEnd
 from towline.pilot.image.tcp.names import Name, Names, widened
 from towline.pilot.image.tcp.relay import Half, Key, Relay
+from towline.pilot.image.unread import with_bytes
 
 _MOST_WAITING = 4096
+_TAKEN_AT_ONCE_BYTES = 16 << 10
 
 
 def _ends_of(images: Iterable[RankImage]) -> list[TcpEnd]:
@@ -36,19 +39,22 @@ def descriptors_to_rejoin(images: Iterable[RankImage]) -> int:
 
 
 class Rejoining:
-    def __init__(self, names: Names, relay: Relay, images: Mapping[int, RankImage]) -> None:
-        self._names, self._relay = names, relay
-        self._live = {_key_of(end): end for end in _ends_of(images.values()) if _is_live(end)}
+    def __init__(
+        self, names: Names, relay: Relay, images: Mapping[int, RankImage], unread: Mapping[int, BinaryIO]
+    ) -> None:
+        self._names, self._relay, self._unread = names, relay, unread
+        ends = ((rank, end) for rank, image in images.items() for end in _ends_of([image]))
+        self._live = {_key_of(end): (rank, end) for rank, end in ends if _is_live(end)}
         self._joined: dict[Key, socket.socket] = {}  # those that were made together with their other end
         self._tried: set[Name] = set()  # the connections that the kernel was to join, by their clients
         self.listeners: list[tuple[Name, int]] = []  # each with its inode
 
-    def open(self, end: TcpEnd, flags: int) -> int:
-        with self._connected(end) if end.state == "connected" else self._unconnected(end) as sock:
+    def open(self, rank: int, end: TcpEnd, flags: int) -> int:
+        with self._connected(rank, end) if end.state == "connected" else self._unconnected(rank, end) as sock:
             for option, value in end.options.items():
                 sock.setsockopt(socket.SOL_SOCKET, option, value)
             fcntl.fcntl(sock, fcntl.F_SETFL, flags)
-            if end.state == "listening":
+            if end.state == "listening" and not end.at_end:
                 self.listeners.append((end.name, os.fstat(sock.fileno()).st_ino))
             return sock.detach()
 
@@ -56,7 +62,10 @@ class Rejoining:
         while self._joined:
             self._joined.popitem()[1].close()
 
-    def _unconnected(self, end: TcpEnd) -> socket.socket:
+    def _whole(self, rank: int, end: TcpEnd) -> TcpEnd:
+        return with_bytes(end, self._unread.get(rank))
+
+    def _unconnected(self, rank: int, end: TcpEnd) -> socket.socket:
         if end.state == "fresh":
             sock = socket.socket(end.family)
             if end.family == socket.AF_INET6:
@@ -67,26 +76,32 @@ class Rejoining:
             sock.listen(_MOST_WAITING)
         for waiting in end.waiting:
             is_copy = (waiting.client, True) in self._live
-            self._give_to_relay(waiting, self._relay.stand_in(waiting.client, [end.name], is_copy=is_copy))
+            stand_in = self._relay.stand_in(waiting.client, [end.name], is_copy=is_copy)
+            self._give_to_relay(self._whole(rank, waiting), stand_in)
+        if end.at_end:
+            sock.shutdown(socket.SHUT_RDWR)
         return sock
 
-    def _connected(self, end: TcpEnd) -> socket.socket:
+    def _connected(self, rank: int, end: TcpEnd) -> socket.socket:
         name, is_client = key = _key_of(end)
         if _is_live(end) and (name, not is_client) in self._live and name not in self._tried:
             self._tried.add(name)
-            self._join(self._live[name, True], self._live[name, False])
+            self._join(self._whole(*self._live[name, True]), self._whole(*self._live[name, False]))
         if _is_live(end) and key in self._joined:
             return self._joined.pop(key)
         # A live client gets its own name, and whatever else shows that name gets a copy.
         is_copy = (name, True) in self._live and not (is_client and _is_live(end))
         client, server = self._pair(name, end.name, is_copy=is_copy)
-        self._give_to_relay(end, server if is_client else client)
-        return client if is_client else server
+        sock, relays = (client, server) if is_client else (server, client)
+        end = self._whole(rank, end)
+        outbox = _put_back(end.unsent, sock, relays)
+        self._give_to_relay(end, relays, outbox)
+        return sock
 
     def _join(self, client_end: TcpEnd, server_end: TcpEnd) -> None:
         """Unless the kernel's buffers cannot hold their bytes."""
         client, server = self._pair(client_end.name, server_end.name, is_copy=False)
-        if _fill(client, server, client_end) and _fill(server, client, server_end):
+        if _fill(client, server, client_end, server_end) and _fill(server, client, server_end, client_end):
             self._joined |= {_key_of(client_end): client, _key_of(server_end): server}
         else:
             client.close()
@@ -99,21 +114,32 @@ class Rejoining:
             sock.connect(listener.getsockname())
             return sock, widened(listener.accept()[0])
 
-    def _give_to_relay(self, end: TcpEnd, sock: socket.socket) -> None:
-        half = Half(_key_of(end), sock, None, inbox=bytearray(end.data))
+    def _give_to_relay(self, end: TcpEnd, sock: socket.socket, outbox: bytes = b"") -> None:
+        half = Half(_key_of(end), sock, None, inbox=bytearray(end.data), outbox=outbox, told=None)
         half.other_has_ended, half.other_is_closed = end.at_end or end.is_alone, end.is_alone
         if not end.client:
-            half.node, half.told = self._relay.node_of(end.name), None
+            half.node = self._relay.node_of(end.name)
         del half.inbox[: sock.send(half.inbox)]  # so that the program finds it as ready as it was
         if half.other_has_ended and not half.inbox:
             sock.shutdown(socket.SHUT_RDWR if end.is_alone else socket.SHUT_WR)
         self._relay.add(half)
 
 
-def _fill(reader: socket.socket, writer: socket.socket, end: TcpEnd) -> bool:
+def _put_back(unsent: bytes, writer: socket.socket, relays: socket.socket) -> bytes:
+    """So that a move gives the writer no room. Returns the first of the bytes, if its buffer cannot hold them all."""
+    taken, rest = bytearray(), memoryview(unsent)
+    while rest:
+        try:
+            rest = rest[writer.send(rest) :]
+        except BlockingIOError:
+            taken += relays.recv(_TAKEN_AT_ONCE_BYTES)
+    return bytes(taken)
+
+
+def _fill(reader: socket.socket, writer: socket.socket, end: TcpEnd, writers_end: TcpEnd) -> bool:
     if writer.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF) < LEAST_DIRECT_BYTES:
         return False
-    if writer.send(end.data) < len(end.data):
+    if writer.send(data := end.data + writers_end.unsent) < len(data):
         return False
     if end.at_end:
         reader.shutdown(socket.SHUT_RD)

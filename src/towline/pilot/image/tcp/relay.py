@@ -4,7 +4,8 @@ Each end of such a connection is joined to a *half* in its node's proxy. A half 
 to the other half, which writes it to the other end. Bytes go by their offsets, so any request may be repeated. They
 wait for the sender's changes to files, as messages do.
 
-Between `settle` and `go_on` no half reads or writes, and every byte is with the half of its reader.
+Between `settle` and `go_on` no half reads or writes, and every byte that a half has read is with the half of its
+reader. Those in the socket of a sender that may send more stay there, since taking them would let it get further ahead.
 """
 
 import asyncio
@@ -23,7 +24,7 @@ from towline.host.tasks import Tasks, Wakeup, together
 from towline.net.channel import Channel
 from towline.net.link import Link
 from towline.pilot.accounts.descriptors import Use
-from towline.pilot.contracts import CannotCut, NodeContext
+from towline.pilot.contracts import NodeContext
 from towline.pilot.files.coherence.peer_channel import PeerChannel
 from towline.pilot.image.tcp.names import Name, Names, fields_of
 from towline.protocol.base import Message
@@ -31,7 +32,6 @@ from towline.protocol.gang import FilesStamp
 
 _PURPOSE = "tcp"
 _PIECE_BYTES = 1 << 20
-_MOST_HELD_BYTES = 256 << 20  # each cut lets a sender get a little further ahead of a reader that never reads
 _LONGEST_WAIT_S = 1.0
 _REMEMBERED_OPENINGS = 4096
 
@@ -53,7 +53,7 @@ class Open(Message):
 
 
 class Carry(Message):
-    """-> whether it has been taken. If not, the reader is too far behind."""
+    """-> whether the reader has room for more. If not, the sender repeats it."""
 
     key: Key  # of the half that gets it
     serial: int
@@ -82,7 +82,7 @@ class Half:
     sent: int = 0
     has_ended: bool = False
     is_closed: bool = False
-    told: tuple[bool, bool] | None = (False, False)  # those two, as the other knows them. None: it knows of no half
+    told: tuple[bool, bool] | None = (False, False)  # those two, as the other knows them. None: just restored
     news: Wakeup = field(default_factory=Wakeup)
 
     @property
@@ -222,7 +222,8 @@ class Relay:
 
     async def _send_all(self, half: Half) -> None:
         while not half.has_ended or half.has_news:
-            half.read()
+            if half.told is not None:  # a restored one first learns whether its reader has room
+                half.read()
             if half.has_news:
                 await self._send_news(half, is_for_cut=False)
             else:
@@ -248,8 +249,12 @@ class Relay:
                 await half.news.wait()
 
     async def _send_news(self, half: Half, *, is_for_cut: bool) -> None:
+        await self._carry(half, is_for_cut=is_for_cut)
+        half.sent, half.outbox, half.told = half.sent + len(half.outbox), b"", (half.has_ended, half.is_closed)
+
+    async def _carry(self, half: Half, *, is_for_cut: bool) -> None:
         await half.news.until(lambda: half.node is not None or half.other_is_closed)
-        (client, is_client), state = half.key, (half.has_ended, half.is_closed)
+        client, is_client = half.key
         request = Carry(
             key=(client, not is_client),
             serial=half.serial,
@@ -262,7 +267,6 @@ class Relay:
         )
         while not (half.other_is_closed or half.node is None or await self._call(half.node, request, bool)):
             pass
-        half.sent, half.outbox, half.told = half.sent + len(request.data), b"", state
 
     # Between nodes.
 
@@ -292,17 +296,16 @@ class Relay:
         half.node = node
         half.news.notify()
         await self._stamps.await_stamp(request.stamp)
-        if request.data and not request.is_for_cut:
-            has_room = await half.news.until(lambda: len(half.inbox) < SEND_BUFFER_BYTES, _LONGEST_WAIT_S)
-            if not has_room:
-                return half is not self._by_key.get(request.key)
         if fresh := request.data[half.received - request.offset :]:
             half.received += len(fresh)
             half.inbox += b"" if half.other_has_ended else fresh
         half.other_has_ended |= request.has_ended
         half.other_is_closed |= request.is_closed
         half.news.notify()
-        return True
+        if request.is_for_cut or request.has_ended:
+            return True
+        has_room = await half.news.until(lambda: len(half.inbox) < SEND_BUFFER_BYTES, _LONGEST_WAIT_S)
+        return has_room or half is not self._by_key.get(request.key)
 
     def _connect(self, node: int, request: Open) -> int:
         if request.serial in self._opened:
@@ -345,13 +348,13 @@ class Relay:
         await together(self._send_rest(half) for half in self.halves if not half.is_outside)
 
     async def _send_rest(self, half: Half) -> None:
-        while True:
+        if events_of(half.sock) & select.POLLRDHUP:  # its end sends no more, and may not be there to keep the bytes
             half.read()
-            if not half.has_news:
-                break
-            await self._send_news(half, is_for_cut=True)
-        if len(half.inbox) > _MOST_HELD_BYTES:
-            raise CannotCut(f"a connection to port {fields_of(half.key[0]).peer.port} is not being read. Close it")
+            while half.has_news:
+                await self._send_news(half, is_for_cut=True)
+                half.read()
+        elif half.outbox or (half.has_news and half.node is not None):
+            await self._carry(half, is_for_cut=True)  # it stays news, so the half waits for room before it reads on
 
     def go_on(self) -> None:
         if not self._is_running:

@@ -7,6 +7,7 @@ import errno
 import socket
 import struct
 from collections.abc import Mapping
+from typing import BinaryIO
 
 from towline.host.layouts.tcp import TcpRequest
 from towline.host.tasks import Tasks
@@ -74,10 +75,10 @@ class JobTcp:
                 return
             sock.send(_ANSWER.pack(error), socket.MSG_NOSIGNAL)
 
-    def restore(self, images: Mapping[int, RankImage]) -> Rejoining:
+    def restore(self, images: Mapping[int, RankImage], unread: Mapping[int, BinaryIO]) -> Rejoining:
         """Nothing flows before `go_on`."""
         self._relay.hold()
-        rejoining = Rejoining(self._names, self._relay, images)
+        rejoining = Rejoining(self._names, self._relay, images, unread)
         self._restored = rejoining.listeners
         return rejoining
 

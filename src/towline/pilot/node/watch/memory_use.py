@@ -8,7 +8,7 @@ from collections.abc import Sequence
 
 from towline.host.clock import now_s
 from towline.pilot.contracts import NodeContext
-from towline.pilot.memory import own_bytes
+from towline.pilot.memory import own_bytes, sizes_of
 from towline.pilot.process import procfs
 from towline.protocol.levels import Since
 
@@ -29,7 +29,7 @@ async def use_above(limit_bytes: int, pids: Sequence[int], context: NodeContext)
     used_bytes = sum(map(own_bytes, pids))
     if len(pids) == 1 and used_bytes > limit_bytes and not context.network_dir:
         return used_bytes
-    used_bytes += sum(map(_shared_bytes, pids))
+    used_bytes += sum(sizes_of(pid).shared_bytes for pid in pids)  # Towline's own mappings are among them
     for _ in range(_EXACT_COUNTS):
         if used_bytes > limit_bytes:
             started_s = now_s()
@@ -38,15 +38,18 @@ async def use_above(limit_bytes: int, pids: Sequence[int], context: NodeContext)
     return used_bytes if used_bytes > limit_bytes else 0
 
 
+async def overfills_node(pids: Sequence[int], context: NodeContext) -> bool:
+    """Whether the node's jobs use more than its pilot was granted, and this one, with these processes, is to blame.
+
+    The queue would end the whole pilot for that, which counts against no job.
+    """
+    entry = context.memory
+    entry.counted_bytes = await use_above(0, pids, context) if entry.node.may_be_overfull() else 0
+    return entry.node.is_overfull_for(entry)
+
+
 def providers_bytes(pid: int) -> int:
     return sum(int(own_kb) << 10 for own_kb in _OF_A_PROVIDER.findall(procfs.read_smaps(pid)))
-
-
-def _shared_bytes(pid: int) -> int:
-    """Towline's own mappings are among them."""
-    with contextlib.suppress(OSError):
-        return int(procfs.table(pid, "status").get(b"RssShmem", b"0").split()[0]) << 10
-    return 0
 
 
 def _bytes_counted_once(pids: Sequence[int], context: NodeContext) -> int:
