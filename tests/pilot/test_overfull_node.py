@@ -1,7 +1,12 @@
 """A node's jobs use more memory than its pilot was granted, which the kernel would allow."""
 
+from types import SimpleNamespace
+
+import pytest
+
 from tests.pilot.test_descriptors_at_random import until_there
 from tests.support.patience import patiently
+from towline.pilot.proxy.daemon import _is_memory_binding
 from towline.protocol.orders import Broken, Exited
 
 GRANTED = ["env", "TOWLINE_MEMORY_MB=200", "TOWLINE_OVER_MEMORY_KILL=1"]
@@ -31,9 +36,10 @@ async def test_the_job_that_is_furthest_above_its_share_fails_and_no_other(rig):
     assert (await forking.report(Exited)).failure is None and not forking.reports(Broken)
 
 
-async def test_a_default_that_the_queue_does_not_enforce_fails_no_job(rig):
-    code = "import time; memory = bytearray(b'x') * (250 << 20); [time.sleep(0.1) for _ in range(20)]"
-    run = rig.launch(
-        await rig.spec(1, "/usr/bin/python3", "-SBc", code), await rig.add_nodes("a", wrapper=GRANTED[:-1])
-    )
-    assert (await run.report(Exited)).failure is None
+@pytest.mark.parametrize(
+    ("stated", "kills", "is_binding"), [(None, "0", False), (None, "1", True), (1 << 30, "", True)]
+)
+def test_a_default_that_the_queue_does_not_enforce_is_no_limit(monkeypatch, stated, kills, is_binding):
+    monkeypatch.setenv("TOWLINE_MEMORY_MB", "200")
+    monkeypatch.setenv("TOWLINE_OVER_MEMORY_KILL", kills)
+    assert _is_memory_binding(SimpleNamespace(memory_per_node_bytes=stated)) == is_binding
