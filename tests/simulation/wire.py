@@ -25,6 +25,7 @@ class Wire:
         self.roster: Roster | None = None
         self._disk_state = disk_state
         self.is_closed = False
+        self.working_at_s = -math.inf
         self.silent_since_s = math.inf  # it sends nothing while it works, so its silence tells nothing
 
     def keep_senders_back(self) -> None:

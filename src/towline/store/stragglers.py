@@ -11,6 +11,8 @@ is a guess, so only a few connections are given up on it until some fetch has fi
 bring next to nothing: a fetch that shares a slow card is late too. The same holds for every fetch between hosts that
 have gateways of their own, since a new connection would take the same way unless one of those is down.
 
+A fetch is not late while its source says that it is still working, as it does until its turn on a paced link.
+
 A source that pauses for a few seconds uses up all those tries. So where a new connection may take another way, one that
 brings next to nothing is always ended at last. That wait doubles each time, so the slowest link still finishes.
 """
@@ -108,7 +110,8 @@ class WatchedFetch:
     def _look(self) -> None:
         before_bytes, self._received_bytes = self._received_bytes, self._wire.received_bytes()
         crawls = self._received_bytes - before_bytes < _CRAWLING_BYTES_S * _LOOK_EVERY_S
-        if self._tries.gives_up(self._began_s, now_s() - self._waits_since_s, crawls=crawls):
+        waited_s = now_s() - max(self._waits_since_s, self._wire.working_at_s)
+        if self._tries.gives_up(self._began_s, waited_s, crawls=crawls):
             self.was_ended = True
             self._wire.close()
         else:

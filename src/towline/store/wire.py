@@ -100,6 +100,7 @@ class Wire:
     ) -> None:
         self.peer, self.silence_s = link.peer, link.silence_s
         self.silent_since_s = math.inf  # set while a small request waits for its answer to begin
+        self.working_at_s = -math.inf  # when the peer last said that it is still working
         self._speaks_every_s = min(STILL_WORKING_EVERY_S, link.silence_s / 4)
         self._sock = link.sock
         self._max_header_bytes = max_header_bytes
@@ -399,7 +400,7 @@ class Wire:
 
     def _read_header(self) -> Header:
         while not (plain := self._read_frame(self._max_header_bytes)):
-            pass
+            self.working_at_s = now_s()
         try:
             header: Header = decode(plain, Header)
         except StoreError as error:

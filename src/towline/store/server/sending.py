@@ -103,7 +103,7 @@ class Sender:
         """Returns the rate at which to send."""
         if peer.site != self._site and urgency is not None and size_bytes >= BULK_BYTES:
             self.uplink.note(urgency)
-        bytes_s = await self._pacer.await_turn(peer.site, size_bytes)
+        bytes_s = await self._pacer.await_turn(peer.site, size_bytes, Urgency.RESCUE if urgency is None else urgency)
         if peer.site != self._site:
             self.sent_bytes += size_bytes
             if peer.site:
