@@ -131,7 +131,9 @@ ended. A site with no store of its own writes and reads across the link unpaced,
 | Fault | What happens |
 |---|---|
 | A server is down | Writes go to the site's other servers. Its chunks are read from other sites, and after `patience_s` copied to the other servers. The site still counts as their holder. Once it is back, an audit deletes the second copies. |
-| A server is frozen, or its host has vanished | The same, after each process has waited for it: half a lease for a cut, and about 2 s for a submission or a read that has another choice. |
+| A server is frozen, or its host has vanished | The same, after each process has waited about 2 s for it. A write is then repeated elsewhere, and the first answer counts. A job's output waits for half a lease. |
+| A server reaches no gateway | If another of its site does, it refuses writes and fetches, and declines to deal or to read through. `towline sites` names it. |
+| A server's reads hang | It tries to read a new file. While that has not come back for 5 s, or a query of its index has made no progress for as long, it refuses writes. |
 | A server's disk is slow | If a commit takes it over 0.2 s, and four times as long as another server of the site, new data goes to the others, and an upload that waits for it turns to them. `towline sites` names it. |
 | A server's disk hangs | Once it has finished no write for 2 s, and for four times as long as its recent commits took, writes and copies also go to the site's other servers, and cuts then to other sites. The first to finish is taken. After 5 s `towline sites` names it. |
 | A node's mount of the shared file system hangs | Once none of its calls has ended for 3 s, a read asks a server. A write fails its cut after 10 s, and the next cut goes through the servers. |
@@ -191,7 +193,7 @@ site is short of room, whether by `quota_bytes` or by its disk, it frees these i
 1. Garbage, such as failed cuts, and uploads that have stood still for `patience_s`.
 2. Copies that are only a cache, and then third copies, once two other sites have hashed theirs again.
 3. Stuck cuts that a newer one has overtaken.
-4. A job's older checkpoint, while its newest is whole at two sites and nobody reads the older. Its story says so.
+4. A job's older checkpoint, while its newest is whole at two sites and nobody reads the older. Its story says so. Then, once in a shortage, an audit gives up the chunks that two of the site's servers hold.
 5. At a full site, its parts of other sites' cuts that do not count. For `10 × patience_s` it then takes such a cut only if all of it fits. Next, its part of a job's last files, if their copy has been stuck for `patience_s` and another site has them whole. It is tried again when there is more room, and now and then.
 6. The checkpoint before a cut that was to stay at its site, by having that cut copied.
 

@@ -370,7 +370,7 @@ BROKEN_BUILDS = {
         "reached no disk",
     ),
     "names the pages of a cut that failed": (
-        edited(NodeIncarnation, "_open_cut", "self._rank_processes.processes, ", ""),
+        edited(NodeIncarnation, "_open_cut", "self._rank_processes.processes.forget_stored(reclaimed)", "pass"),
         a_cut_fails_after_its_pages_are_stored,
         "collected|from other sites|destroyed|long after",
     ),

@@ -165,3 +165,18 @@ async def test_a_sparse_mapping_of_a_tebibyte_moves(job, monkeypatch, kernel):
     await job.move()
     job.go_on()
     assert await job.output() == "ready\nTrue 0 1\n"
+
+
+@pytest.mark.parametrize("lost", [slice(0, 1), slice(1, None, 2), slice(1, None)])
+async def test_a_second_try_writes_only_the_pages_of_the_chunks_that_are_lost(job, lost):
+    await start(job, "scribble")
+    for number in range(3):
+        await step(job, number)
+        first = await job.cut(stay_parked=True)
+    chunks = [use.chunk for use in image_of(job, first)[1].processes[0].state.memory.chunks]
+    lost_bytes = sum(len(job.store.chunks.pop(chunk)) for chunk in set(chunks[lost]))
+    job.processes.forget_stored(kept := set(chunks) - set(chunks[lost]))
+    second = await job.cut(stay_parked=True)
+    uses = image_of(job, second)[1].processes[0].state.memory.chunks
+    assert sum(len(job.store.chunks[use.chunk]) for use in uses if use.chunk not in kept) < lost_bytes + MB
+    await assert_restores_rightly(job, second)

@@ -267,6 +267,7 @@ async def test_a_cut_does_not_build_on_one_that_is_out_of_reach(tmp_path, is_wip
             shutil.rmtree(fuller)
             rig.start_daemons(name)
         fate = "(has lost|cannot reach)" if is_wiped else "cannot reach"  # the wiped server may still be starting
-        with pytest.raises(AssertionError, match=f"{fate} a part of an earlier cut"):
-            await run.cut(**how)
+        if not how:  # ranks that are parked are saved again at once
+            with pytest.raises(AssertionError, match=f"{fate} a part of an earlier cut"):
+                await run.cut()
         assert (await rig.fetch(await run.cut(**how)) / "data").stat().st_size == 9_000_000

@@ -288,6 +288,9 @@ class _Connection:
 
     interrupt = close
 
+    def set_progress_handler(self, *_: object) -> None:
+        """All connections are one here, and no query takes any time."""
+
 
 def connect(disk: Disk) -> sqlite3.Connection:
     return cast(sqlite3.Connection, _Connection(disk))

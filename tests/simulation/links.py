@@ -161,6 +161,9 @@ class Network(network.Network):
     def serve(self, address: str, on_link: Callable[[Link], object]) -> None:
         self._ports[Endpoint(self.identity.site, address)] = Port(self._host, self._host.life, self.identity, on_link)
 
+    async def reach_gateway(self, sites: object) -> None:
+        """No simulated fault parts one host from its site's gateways."""
+
     async def listen(self, address: str, on_link: Callable[[Link], object]) -> Listener:
         """Closing it ends the requests that it is serving."""
         serving: list[asyncio.Future[Any]] = []

@@ -2,7 +2,7 @@
 
 import asyncio
 import copy
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from concurrent.futures import Executor
 from typing import cast
 
@@ -196,8 +196,9 @@ class RankProcesses:
     async def prepare_buffers(self, within_s: float, is_awaited: bool = False) -> None:
         pass
 
-    def forget_stored(self) -> None:
-        self._page_table.clear()
+    def forget_stored(self, kept: Collection[Digest] = ()) -> None:
+        for page in [page for page, chunk in self._page_table.items() if chunk not in kept]:
+            del self._page_table[page]
 
     async def close(self) -> None:
         await a_while(self._hosted, 1.0)

@@ -38,7 +38,7 @@ def simulation(monkeypatch):
 
     monkeypatch.setattr(clock, "time", SimpleNamespace(clock_gettime=lambda _: now.s, CLOCK_BOOTTIME=None))
 
-    monkeypatch.setattr(streams, "until_hung", lambda _: asyncio.Future())
+    monkeypatch.setattr(streams, "until_in_trouble", lambda _: asyncio.Future())
 
     def new_loop():
         loop = asyncio.SelectorEventLoop(Jumping())

@@ -32,6 +32,9 @@ class Host:
     def is_hung(self):
         return False
 
+    def is_in_trouble(self):
+        return self.suspect
+
 
 class Sites:
     """It stands in for the fleet too."""

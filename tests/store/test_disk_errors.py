@@ -281,7 +281,7 @@ async def test_a_folder_that_cannot_be_listed_puts_only_its_own_chunks_in_doubt(
 
 async def test_no_statement_has_more_variables_than_an_old_sqlite_takes(tmp_path):
     store, chunks = await opened(tmp_path), {digest_of(data): data for data in map(os.urandom, [10] * 1100)}
-    for db in (store.index._reader, store.index._scanner, store.index._writer):
+    for db in (store.index._reader.db, store.index._scanner.db, store.index._writer):
         db.setlimit(sqlite3.SQLITE_LIMIT_VARIABLE_NUMBER, 999)
     await store.write(chunks, None)
     assert sorted(await store.sizes(list(chunks))) == sorted(chunks)

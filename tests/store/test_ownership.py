@@ -107,7 +107,7 @@ async def test_removing_a_root_costs_the_index_no_more_among_many_than_among_few
     for count in (3, 1000):
         (tmp_path / str(count)).mkdir()
         store, jobs = await store_with_roots(tmp_path / str(count), count)
-        for db in (store.index._reader, store.index._scanner, store.index._writer):
+        for db in (store.index._reader.db, store.index._scanner.db, store.index._writer):
             db.set_progress_handler(functools.partial(steps.update, [count]), 1)
         store.collector.lasting.change((), [*jobs][:1])
         assert await collect(store, {}) == 20 * 9

@@ -1,6 +1,7 @@
 """A node writes to a few of its site's servers as each is free, and reads from those that hold its chunks."""
 
 import asyncio
+import math
 import os
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -14,6 +15,7 @@ from towline.host.tasks import Tasks, cancel_all
 from towline.protocol.store import Claim, Get, Hold, Locate, Put
 from towline.store import asks, streams
 from towline.store.api import MAX_CHUNK_BYTES, StoreError, digest_of
+from towline.store.pool import borrow, finish
 from towline.store.remote import Server
 
 BLOCK = bytes(MAX_CHUNK_BYTES)
@@ -37,6 +39,10 @@ class Host:
 
     def is_hung(self):
         return self.hung.is_set()
+
+    async def until_hung(self):
+        await self.hung.wait()
+        return self
 
     def answer(self, error=None):
         chunks, answer = self.requests.pop(0)
@@ -105,7 +111,7 @@ async def site_of(monkeypatch):
     sites = []
     for module in (streams, asks):
         monkeypatch.setattr(module, "now_s", lambda: sites[0].now_s if sites else 0.0)
-    monkeypatch.setattr(streams, "until_hung", lambda hosts: hosts[0].hung.wait())
+    monkeypatch.setattr(streams, "until_in_trouble", lambda hosts: hosts[0].until_hung())
     yield lambda count: sites.append(Site(count)) or sites[0]
     await cancel_all(sites[0].writes)
     await sites[0].background.close()
@@ -319,3 +325,37 @@ async def test_an_audit_deletes_both_copies_of_a_chunk_that_nothing_needs(site):
         await server.call(Put(hold=CUT), list, [bytes(200_000)])
     await site.admin().collect("a", keeping(), audit=True)
     assert site.blobs("a") == []
+
+
+def as_encoded(data):
+    (chunk := borrow(len(data)))[:] = data
+    return finish(chunk, digest_of(data))
+
+
+@pytest.mark.parametrize(("servers", "direct"), [(2, False), (5, False), (5, True)])
+async def test_memory_that_the_site_is_known_to_have_is_claimed_where_it_lies_or_else_written(
+    tmp_path, monkeypatch, servers, direct
+):
+    monkeypatch.setattr(Server, "promptly", lambda server, call, *_: call)  # a busy machine then causes no second copy
+    monkeypatch.setattr(streams, "_LEAST_LATE_S", math.inf)
+    monkeypatch.setattr(streams, "until_in_trouble", lambda _: asyncio.Future())
+
+    async def write_as_new_node(hold, known):
+        writer = stores.client("a").writer("a", hold, known=known)
+        chunks = map(as_encoded, data)
+        with ThreadPoolExecutor(1) as threads:
+            while await writer.put_some(chunks, threads):
+                pass
+        await writer.sync()
+        return writer.holders
+
+    data = [os.urandom(MAX_CHUNK_BYTES) for _ in range(8)]
+    async with Stores(tmp_path, ["a"], servers=servers, lease_s=600, direct=direct) as stores:
+        first = await write_as_new_node(CUT, ())
+        for epoch in range(2, 6):
+            assert await write_as_new_node(Hold("1", epoch, 1), first.keys()) == first
+        await stores.admin().collect("a", keeping(holds=[Hold("1", 5, 1)]))
+        stores.kill(*(gone := next(iter(first.values()))))
+        again = await write_as_new_node(Hold("1", 6, 1), first.keys())
+        assert all(again[digest] == holder or holder == gone for digest, holder in first.items())
+        await assert_readable(stores.client("a"), {digest_of(each): each for each in data})

@@ -5,6 +5,7 @@ gateway that they can reach. Either way the handshake runs from end to end, so g
 """
 
 import asyncio
+import functools
 import hashlib
 import inspect
 import itertools
@@ -22,6 +23,7 @@ from towline.net.hops import Hops
 from towline.net.link import Link
 from towline.net.listener import Listener
 from towline.net.published import Published
+from towline.net.race import first_success
 from towline.protocol.base import Endpoint, Refusal
 from towline.protocol.deployment import GatewayConfig
 from towline.protocol.identity import Identity, Role
@@ -120,6 +122,12 @@ class Network:
     async def call_gateway(self, address: str) -> Callee:
         """The connection ends within two seconds if that host vanishes."""
         return await self._call(address, is_watched=True)
+
+    async def reach_gateway(self, sites: Sequence[str]) -> None:
+        """Raises OSError if none answers of the gateways through which these sites are dialled."""
+        if entries := list(dict.fromkeys(entry for site in sites for entry in self._entries(site, 0))):
+            calls = [functools.partial(self.call, entry) for entry in entries]
+            (await first_success(calls, STAGGER_S, Callee.close)).close()
 
     async def _call(self, name: str, *, is_watched: bool) -> Callee:
         published = next((each for each in self._published.values() if name in each.daemons), None)

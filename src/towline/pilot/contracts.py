@@ -246,7 +246,8 @@ class Ranks(Protocol):
     def families(self, ranks: Collection[int] | None = None) -> Mapping[int, Sequence[int]]:
         """All of each rank's processes, parents first. Without `ranks`, those of all."""
 
-    def forget_stored(self) -> None: ...
+    def forget_stored(self, kept: Collection[Digest] = ()) -> None:
+        """The next cut may still name those of the memory's chunks that are `kept`."""
 
     async def prepare_buffers(self, within_s: float, is_awaited: bool = False) -> None:
         """Shortens the next `freeze` that does not stay parked."""

@@ -285,12 +285,22 @@ class CatchUp(Message):
     urgency: Urgency = Urgency.RESTART  # likewise
 
 
+class Reclaim(Message):
+    """-> None. Between two tries with the ranks parked: claims for the next what sound servers hold of this one."""
+
+    attempt: int
+    cut: int
+    copy_to: list[str]
+    urgency: Urgency
+
+
 class Park(Message):
     """-> CutStatus. `final`: kill what still runs, and cut only the files and the output."""
 
     attempt: int
     final: bool = False
     whole: bool = False  # put every chunk again, and rely on none that an earlier cut put
+    keeps_reclaimed: bool = False  # except those that `Reclaim` has just found
 
 
 class CutStatus(Record):
@@ -325,6 +335,7 @@ class Store(Message):
     urgency: Urgency = Urgency.PERIODIC
     priority: Priority = Priority()
     confirm_at: list[str] = []  # if given, it is refused unless these sites still hold what it names of earlier cuts
+    may_repeat: bool = False  # the lead can take it again at once, so that check waits for no server, and gives `gap`
 
 
 class Weigh(Message):
@@ -377,6 +388,7 @@ class NodeStored(Record):
     in_use: list[bytes] = []  # as in `Snapshot`
     other_sites: list[str] = []  # as in `SiteWriter`
     holders: list[tuple[str, int]] = []  # as in `CutStored`
+    gap: str = ""  # why a part of it is not in reach
     summaries: dict[str, bytes] = {}  # of those `parts` that have one: see pilot/node/snapshot_index.py
 
 
@@ -388,7 +400,7 @@ class EndCut(Message):
 
 
 EventRequest = SignalRanks | PlaceFiles | CheckHandlers
-CutStep = Park | Settle | Freeze | Thaw | Store | Weigh | EndCut
+CutStep = Reclaim | Park | Settle | Freeze | Thaw | Store | Weigh | EndCut
 _AboutUse = AboutDelivery | CheckProgress | GetStacks | Measure | MeasurePace | ListLooks | AwaitLines
 _AboutEnding = (
     AreLeftoversIdle

@@ -361,6 +361,10 @@ class Reserve(Message):
     size_bytes: _Number
 
 
+class TryWayOut(Message):
+    """Between a site's servers. -> bool: whether this one reaches a gateway."""
+
+
 class Names(msgspec.Struct, array_like=True, frozen=True):
     """What a manifest names."""
 
@@ -380,6 +384,7 @@ class KeyPage(Record):
     doubts: bytes  # the keys of chunks that it may have
     is_sure: bool  # that it has no others
     owns_folder: bool = False  # its `path` has a record of that, so no other server has the same files
+    is_well: bool = True  # its copies are as good as another server's: it is not hung, and other sites can read them
 
 
 class ListKeys(Message):
@@ -539,7 +544,7 @@ Request = (
     Claim | Put | Get | GetThrough | Pull | Offer | WarmUp | Reserve | SurveyChunks | GetNames | ListKeys | GiveUp
     | FindBlobs | OpenPacks | HandOver | DropPack | WatchTurn | LeaveReport | Deliver | ListDelivered | ReadInPlace
     | AwaitTurn | LeaveTurn | Carry | Carried | Locate | Bring | JoinChains
-    | CompareTallies | Steer | Fetch | SealPack | Awaited | FollowCopies
+    | CompareTallies | Steer | Fetch | SealPack | Awaited | FollowCopies | TryWayOut
     | MakeDurable | CheckRoot | BeginCollection | MarkRoots | CheckRoots | Sweep | NoteHalt | GetUsage | MirrorRequest
     | SurveyDataset | ListDataset | ReadDataset | StoreDatasetFiles
 )  # fmt: skip

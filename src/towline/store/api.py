@@ -6,6 +6,7 @@ A manifest may name what is so far held only at another site.
 
 A cut may name a chunk or manifest without putting it again if the job's inputs or the checkpoint that it resumed from
 reach it, or if an earlier cut put it, a `sync` after that returned, and every cut since then has named it.
+So it may a chunk that has been claimed for it.
 """
 
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
@@ -24,7 +25,7 @@ ServerId = tuple[str, int]  # a store server's site and index
 # Gets a chunk from another node, or else by the call that it is given.
 Share = Callable[[Digest, Callable[[], Awaitable[Data]]], Awaitable[Data]]
 ErrorCode = Literal[
-    "unreachable", "full", "lost", "invalid", "denied", "fenced", "behind", "newer", "too_large", "moved"
+    "unreachable", "full", "lost", "invalid", "denied", "fenced", "behind", "newer", "too_large", "moved", "declined"
 ]
 
 
@@ -35,6 +36,7 @@ class StoreError(Exception):
     `newer`: a later release wrote it. That never means that it is lost.
     `too_large`: a copy was not begun, since it needs more room than its caller allows.
     `moved`: content that no store holds is no longer in its plain file. The text names the file.
+    `declined`: this server cannot reach other sites, and another of its site can. The caller goes on to the next.
     """
 
     def __init__(self, text: str, code: ErrorCode = "unreachable") -> None:
@@ -70,7 +72,7 @@ class Writer(Protocol):
         """Puts the next one or more of `chunks`, and gives their digests and sizes; none once they have run out.
 
         `chunks` may block, and is advanced in one of `threads`. Where that thread can also write them, this costs far
-        less than a `put` for each. They are of the memory of `rank`, so the store is not asked whether it has them.
+        less than a `put` for each. They are of the memory of `rank`, and so taken for new unless they are known.
         """
 
     async def put_manifest(

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import math
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence
 
 from towline.host.tasks import batches
 from towline.net.network import Network
@@ -19,6 +19,7 @@ from towline.store.carrying import Cargo
 from towline.store.datasets.surveys import SiteSurvey, survey_at
 from towline.store.deliveries import list_delivered
 from towline.store.fleet import Fleet
+from towline.store.hangs import until_in_trouble
 from towline.store.reader import NearestReader
 from towline.store.remote import Server
 from towline.store.streams import width_for
@@ -73,12 +74,14 @@ class StoreClient:
         copy_to: Sequence[str] = (),
         urgency: Urgency = Urgency.RESTART,
         priority: Priority = Priority(),
+        known: Collection[Digest] = (),
     ) -> SiteWriter:
         """`copy_to` lists sites best first. As many of them as must hold the data start copying at once.
 
+        The site probably has the `known` chunks, so it is asked about those even if they are of a rank's memory.
         A writer needs no closing. Once a call has raised StoreError, every later one does.
         """
-        return SiteWriter(self._fleet, site, hold, copy_to, urgency, priority)
+        return SiteWriter(self._fleet, site, hold, copy_to, urgency, priority, known)
 
     def warm_up(self, site: str, copy_to: Sequence[str], urgency: Urgency = Urgency.RESTART) -> None:
         """Says that `writer(site, ..., copy_to, urgency)` will soon write much."""
@@ -121,21 +124,40 @@ class StoreClient:
     def cargo(self, most_bytes: int) -> Cargo:
         return Cargo(self._fleet, most_bytes)
 
-    async def confirm(self, chunks: Iterable[Digest], sites: Iterable[str], *, hashes: bool) -> dict[Digest, ServerId]:
-        """A server within reach that holds each chunk, or else StoreError. The sites are asked in turn."""
+    async def confirm(
+        self, chunks: Iterable[Digest], sites: Iterable[str], *, hashes: bool, is_prompt: bool = False
+    ) -> dict[Digest, ServerId]:
+        """A server within reach that holds each chunk, or else StoreError. The sites are asked in turn.
+
+        `is_prompt`: a quiet server is not waited for, since the caller can write its chunks again.
+        """
         missing, within_s, holders = set(chunks), 0.0 if hashes else math.inf, dict[Digest, ServerId]()
         searched, errors, sites = self._fleet.server_list.addresses, list[StoreError](), list(sites)
         for site in sites:
             for batch in batches(sorted(missing), MAX_DIGESTS):
                 servers = self._fleet.responsive(site)
                 silent = (each for each in self._fleet.servers(site) if each not in servers)
-                found, failures = await self._fleet.locate(batch, servers, patient=True, hashed_within_s=within_s)
+                found, failures = await self._fleet.locate(
+                    batch, servers, patient=not is_prompt, hashed_within_s=within_s, most_prompt=len(batch)
+                )
                 errors += [*failures, *(StoreError(f"{each} is out of reach") for each in silent)]
                 missing -= found.keys()
                 holders.update((digest, server.id) for digest, (server, _) in found.items())
         if missing:
             raise self._fleet.not_found(min(missing), errors, searched, sites)
         return holders
+
+    async def until_one_in_trouble(self, holders: Iterable[ServerId]) -> str:
+        """Returns the name of the first that is found hung or quiet. None is asked in the first half second."""
+        listed = (server for site in self._fleet.search_order() for server in self._fleet.servers(site))
+        wanted, never = set(holders), asyncio.get_running_loop().create_future()
+        looks = [asyncio.ensure_future(until_in_trouble([server])) for server in listed if server.id in wanted]
+        try:
+            found, _ = await asyncio.wait([never, *looks], return_when=asyncio.FIRST_COMPLETED)
+            return min(str(look.result()) for look in found)
+        finally:
+            for look in (never, *looks):
+                look.cancel()
 
     async def answering_first(self, sites: Sequence[str]) -> list[str]:
         """The same sites, beginning with the first at which a server answers promptly and is not hung."""

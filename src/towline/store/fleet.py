@@ -151,17 +151,22 @@ class Fleet:
         return min(self.servers(site), key=Server.is_suspect)
 
     async def ask_dealer(self, site: str, request: Message, reply: Any = None) -> Any:
-        """Asks the server that deals out the site's copies. That is the first one, or the next if it falls silent."""
+        """Asks the server that deals out the site's copies. That is the first that answers and does not decline.
+
+        No other failure leads to the next, since each dealer would wait for a dead source again.
+        """
         servers, me = sorted(self.servers(site), key=Server.is_suspect), self.network.identity
         for server in servers:
-            if server is servers[-1] or (me.role, me.site, me.name) == ("store", site, str(server.index)):
-                break
+            is_patient = server is servers[-1] or (me.role, me.site, me.name) == ("store", site, str(server.index))
             try:
-                return await server.promptly(server.call(request, reply), None)
+                asking = server.call(request, reply)
+                return await (asking if is_patient else server.promptly(asking, None))
             except StoreError as error:
-                if not (isinstance(error, Quiet) or (error.code == "unreachable" and server.is_suspect())):
+                is_gone = isinstance(error, Quiet) or (error.code == "unreachable" and server.is_suspect())
+                if error.code != "declined" and (is_patient or not is_gone):
                     raise
-        return await server.call(request, reply)
+                reason = str(error)
+        raise StoreError(reason)
 
     async def shared_directory(self, server: Server) -> Path | None:
         """Where this node finds the server's chunks, if they may be on a file system that the two share."""
@@ -224,7 +229,7 @@ class Fleet:
 
         async def place_share(server: Server) -> None:
             def elsewhere() -> Awaitable[None]:
-                return self.spread(site, shares[server], place, {**failed, server: Quiet(f"{server} is hung")})
+                return self.spread(site, shares[server], place, {**failed, server: Quiet(f"{server} is hung or quiet")})
 
             try:
                 placing = place(server, shares[server])

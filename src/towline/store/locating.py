@@ -35,18 +35,20 @@ async def locate(fleet: Fleet, site: str, digests: Sequence[Digest], wait_s: flo
     return {}
 
 
-async def holders_of(fleet: Fleet, site: str, digests: Sequence[Digest]) -> dict[Server, list[Digest]]:
+async def holders_of(
+    fleet: Fleet, site: str, digests: Sequence[Digest], locator: "Locator | None" = None
+) -> dict[Server, list[Digest]]:
     """Which servers are worth asking about which of these chunks."""
     if len(servers := fleet.servers(site)) <= _FEW_SERVERS:
         return {server: list(digests) for server in servers if not server.is_suspect()}
     shares: dict[Server, list[Digest]] = defaultdict(list)
-    for digest, holder in (await locate(fleet, site, digests)).items():
+    for digest, holder in (await (locator.find_all(digests) if locator else locate(fleet, site, digests))).items():
         shares[holder.server].append(digest)
     return shares
 
 
 class Locator:
-    """For one reader. It asks about all the chunks that are wanted at the time, and their neighbours, in one call."""
+    """For one reader or writer. One call asks about all the chunks that are wanted just then, and their neighbours."""
 
     def __init__(self, fleet: Fleet, site: str) -> None:
         self._fleet, self._site = fleet, site
@@ -75,6 +77,10 @@ class Locator:
             self._is_asking = True
             self._fleet.background.start(self._ask_about_wanted())
         return await asyncio.shield(self._wanted[digest])
+
+    async def find_all(self, digests: Sequence[Digest]) -> dict[Digest, Holder]:
+        holders = await asyncio.gather(*map(self.find, digests))
+        return {digest: holder for digest, holder in zip(digests, holders, strict=True) if holder}
 
     async def ask(self, digests: Sequence[Digest], wait_s: float = 0.0) -> list[Digest]:
         """Returns those that the site has."""

@@ -5,7 +5,7 @@ import contextlib
 import itertools
 import logging
 import threading
-from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Container, Coroutine, Iterable, Iterator, Sequence
 from concurrent.futures import Executor
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -168,11 +168,12 @@ class PackWriter:
         return not self._has_given_up
 
     async def add_from(
-        self, chunks: Iterator[Data], threads: Executor, is_new: Callable[[Digest], bool]
+        self, chunks: Iterator[Data], threads: Executor, is_new: Callable[[Digest], bool], known: Container[Digest]
     ) -> tuple[list[tuple[Digest, int]], Data | None]:
         """One thread makes chunks and writes each at once, without the event loop, for as long as nothing changes.
 
-        Returns the digests and sizes of the chunks written, and any chunk that it took but left, such as a small one.
+        Returns the digests and sizes of the chunks written, and any chunk that it took but left, such as a small one
+        or one that is `known`.
         """
         done: list[tuple[Digest, int]] = []
         failed: Chunks = {}
@@ -182,7 +183,7 @@ class PackWriter:
             for data in itertools.islice(chunks, _CHUNKS_A_TURN):
                 if pack.is_full or not (digest := finished_digest(memoryview(data))):
                     return data
-                if not self._turn.try_to_begin_write():
+                if digest in known or not self._turn.try_to_begin_write():
                     return data
                 done.append((digest, len(data)))
                 wrote_bytes = 0

@@ -110,7 +110,7 @@ class NearestReader:
                     if chunk in (found := await server.promptly(server.fetch(request))):
                         return found[chunk]
                 except StoreError as error:
-                    if error.code != "unreachable" or not (server.is_suspect() or server.is_hung()):
+                    if error.code != "declined" and not (error.code == "unreachable" and server.is_in_trouble()):
                         raise
         try:
             return await self._fleet.get(chunk, self._sites, self._urgency)

@@ -2,7 +2,8 @@
 
 A server that has failed is `suspect` until it answers again. A host that vanishes sends no reset, and a call to it
 fails only after half a lease. So a small errand that has another choice calls `promptly`, and turns to that choice as
-soon as the server leaves two probes unanswered. That may be wrong on a swamped host, so cuts never do it.
+soon as the server leaves two probes unanswered. The server is then `quiet`. So is a swamped host, and a large write is
+therefore never given up for that, but only repeated elsewhere (`hangs.py`).
 
 Small calls share one connection (`shared_connection.py`), and large ones take streams (`connections.py`). Gateways
 cannot look inside a stream, so a store keeps separate ones for each kind of copy from another site.
@@ -111,7 +112,6 @@ class Server:
         self.shared_directory: Path | None = None
         self.unshared_since_s = -math.inf  # when this host last found that it cannot use the server's directory
         self._checking: asyncio.Task[None] | None = None
-        self._refreshing: asyncio.Task[None] | None = None
 
     def __str__(self) -> str:
         return f"store {self.index} at {self.site}"
@@ -144,13 +144,19 @@ class Server:
     def is_hung(self) -> bool:
         return self.hung_s > 0
 
+    def is_in_trouble(self) -> bool:
+        return self.is_suspect() or self.is_hung()
+
     def refresh(self) -> asyncio.Task[None] | None:
-        """Probes it, unless it has just been heard."""
-        if now_s() - self.heard_at_s < DOUBT_S / 2:
+        """Finds out whether it is well, unless it has just been heard or is already being probed as a quiet one."""
+        if now_s() - self.heard_at_s < DOUBT_S / 2 or self._quiet or self.is_silent():
             return None
-        if not self._refreshing or self._refreshing.done():
-            self._refreshing = self._background.start(self.probe())
-        return self._refreshing
+        return self._start_checking()
+
+    def _start_checking(self) -> asyncio.Task[None]:
+        if not self._checking or self._checking.done():
+            self._checking = self._background.start(self._check_life())
+        return self._checking
 
     @property
     def disagreement(self) -> str | None:
@@ -188,9 +194,7 @@ class Server:
                 if now_s() - self.heard_at_s < DOUBT_S:
                     await asyncio.wait([task], timeout=DOUBT_S)
                     continue
-                if not self._checking or self._checking.done():
-                    self._checking = self._background.start(self._check_life())
-                await asyncio.wait([task, self._checking], return_when=asyncio.FIRST_COMPLETED)
+                await asyncio.wait([task, self._start_checking()], return_when=asyncio.FIRST_COMPLETED)
             return task.result()
         finally:
             task.cancel()

@@ -3,7 +3,8 @@
 - The more a node writes, the more servers it uses. One that proves far slower than the others gives way to a new one.
 - Where there is a choice, blocks are sent only once a server has given a turn (`asks.py`). While the turns are late,
   twice as many servers are asked. A node whose own card is full takes only two turns at a time (`own_card.py`).
-- A server that has nothing left to take repeats a request that is late elsewhere. The first answer counts.
+- A server that has nothing left to take repeats a request that is late elsewhere, and the blocks at a hung or quiet
+  server are offered to the others. The first answer counts.
 - So a chunk may end up on any server, or on two. A block fails only once every server has refused it.
 
 journal/few-streams.md has the measurements.
@@ -21,7 +22,7 @@ from towline.protocol.store import BULK_BYTES
 from towline.store.api import MAX_CHUNK_BYTES, StoreError
 from towline.store.asks import Asks, Calls
 from towline.store.fleet import Fleet, worst
-from towline.store.hangs import until_hung
+from towline.store.hangs import until_in_trouble
 from towline.store.own_card import OwnCard
 from towline.store.remote import Server
 from towline.store.wire import MAX_REQUEST_MESSAGES, Chunks
@@ -267,8 +268,11 @@ class Streams:
         task.add_done_callback(lambda _: self._note_end(request))
 
     async def _serve(self, request: _Request) -> StoreError | None:
-        async def offer_elsewhere_if_hung() -> None:
-            await until_hung([request.server])
+        async def offer_elsewhere_in_trouble() -> None:
+            servers = self._fleet.servers(self._site)
+            # If all are quiet, the cause may be this node's own full card.
+            while not (await until_in_trouble([request.server])).is_hung() and all(s.is_suspect() for s in servers):
+                pass
             self._put_back(request.blocks)
             self._advance()
             await asyncio.Event().wait()
@@ -276,7 +280,7 @@ class Streams:
         try:
             if chunks := {digest: data for block in request.blocks for digest, data in block.chunks.items()}:
                 putting = self._calls.put_at(request.server, chunks, request.is_repeat, request.turn)
-                await first_of(putting, offer_elsewhere_if_hung)
+                await first_of(putting, offer_elsewhere_in_trouble)
                 self._note_pace(request)
         except StoreError as error:
             return StoreError(str(error), error.code)  # without the traceback, which would keep the chunks

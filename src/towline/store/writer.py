@@ -1,27 +1,30 @@
 """Writes to one site: chunks are hashed, gathered into messages, and stored in the background.
 
 A node that shares a file system with its site's store writes a cut there as packs. Any other sends it to a few of the
-servers (`streams.py`). While all of those are hung, a cut goes to other sites. An upload is spread by hash.
+servers (`streams.py`). While all of those are hung, a cut goes to other sites, and one that races a kill does so
+while they are quiet too. An upload is spread by hash.
+
+A chunk that the site probably has is claimed where it lies. After any trouble with that, it is written again.
 """
 
 import asyncio
 import contextlib
 import threading
 from collections import OrderedDict
-from collections.abc import Awaitable, Iterable, Iterator, Sequence
+from collections.abc import Awaitable, Collection, Iterable, Iterator, Sequence
 from concurrent.futures import Executor
 
 from blake3 import blake3
 
 from towline.host.clock import now_s
-from towline.host.tasks import batches, together
+from towline.host.tasks import batches, for_each, together
 from towline.protocol.base import Digest
 from towline.protocol.store import FINAL_CUT_AGAIN, MAX_DIGESTS, AwaitTurn, Claim, Hold, LeaveTurn, Put
 from towline.protocol.transfers import Priority, Urgency
 from towline.store.api import MAX_CHUNK_BYTES, Data, ServerId, StoreError, digest_of
 from towline.store.fleet import Fleet, worst
 from towline.store.hangs import SURELY_HUNG_S, or_elsewhere, unless_hung
-from towline.store.locating import holders_of
+from towline.store.locating import Locator, holders_of
 from towline.store.manifest import save_manifest
 from towline.store.pack_writer import PackWriter
 from towline.store.pool import borrow, finish, finished_digest
@@ -35,6 +38,7 @@ _FULL_BYTES = MAX_CHUNK_BYTES // 2  # a message with more is sent at once
 _HASHED_IN_THREAD_BYTES = 128 << 10
 _SLICE_BYTES = 512 << 10
 _REMEMBERED_DIGESTS = 1 << 16
+_CLAIMS_AT_ONCE = 4
 _LEAST_SOUGHT_BYTES = 32 << 10  # less is written sooner than the site could be asked whether it has it
 
 
@@ -62,6 +66,7 @@ class SiteWriter:
         copy_to: Sequence[str],
         urgency: Urgency,
         priority: Priority = Priority(),
+        known: Collection[Digest] = (),
     ) -> None:
         self._fleet, self._site, self._hold, self._urgency = fleet, site, hold, urgency
         self._priority, self._began_s = priority, now_s()
@@ -78,6 +83,7 @@ class SiteWriter:
         self._failure: StoreError | None = None
         is_own_cut = hold.epoch > 0 and (fleet.network.identity.role, fleet.network.identity.site) == ("proxy", site)
         self._streams = Streams(fleet, site, self) if is_own_cut else None
+        self._known, self._locator, self._expects_known = known, Locator(fleet, site), False
         self._surely_new: set[Digest] = set()  # of the chunks that have yet to be sent
         # A pack is written without a look at what the site has, so each try would store the output once more.
         self._is_repeat = hold.cut >= FINAL_CUT_AGAIN
@@ -112,7 +118,7 @@ class SiteWriter:
             if self._gathered_bytes + len(copy) > MAX_CHUNK_BYTES:
                 self._dispatch()
             self._gathered[digest] = copy
-            if is_surely_new:
+            if is_surely_new and digest not in self._known:
                 self._surely_new.add(digest)
             self._gathered_bytes += len(copy)
             if len(self._gathered) == MAX_CHUNKS or self._gathered_bytes > _FULL_BYTES:
@@ -124,7 +130,7 @@ class SiteWriter:
         self._raise_failure()
         if self._packs and self._packs.is_open:
             try:
-                done, left_over = await self._packs.add_from(chunks, threads, self._is_new)
+                done, left_over = await self._packs.add_from(chunks, threads, self._is_new, self._known)
             except BaseException as error:  # a chunk may count as put that was not
                 self._failure = self._failure or (error if isinstance(error, StoreError) else _broken_off())
                 raise
@@ -181,7 +187,8 @@ class SiteWriter:
                 if self._failure:
                     return
                 if self._packs and (self._packs.is_open or sum(map(len, chunks.values())) >= LEAST_PACKED_BYTES):
-                    await self._packs.add(chunks)
+                    if chunks := await self._unless_held(chunks, list(filter(self._known.__contains__, chunks))):
+                        await self._packs.add(chunks)
                 else:
                     await self._through_servers(chunks)
         except StoreError as error:
@@ -195,7 +202,8 @@ class SiteWriter:
         fleet, servers = self._fleet, self._fleet.servers(self._site)
         writing = fleet.patiently(lambda: self._to_own_site(chunks))
         if self._hold.epoch and len(fleet.search_order()) > 1:
-            await or_elsewhere(writing, servers, lambda: self._to_another_site(chunks))
+            is_racing = self._urgency == Urgency.RESCUE  # any other had better wait for a server that restarts
+            await or_elsewhere(writing, servers, lambda: self._to_another_site(chunks), or_quiet=is_racing)
         elif self._copy_to and len(fleet.search_order()) > fleet.network.deployment.copies:
             await unless_hung(writing, servers, SURELY_HUNG_S)  # the client then uploads to the next site
         else:
@@ -204,21 +212,32 @@ class SiteWriter:
     async def _to_own_site(self, chunks: Chunks) -> None:
         sought = [digest for digest in chunks if digest not in self._surely_new]
         is_claimed_anyway = self._is_repeat or not (self._streams or self._fleet.servers(self._site)[1:])
-        if not is_claimed_anyway and sum(len(chunks[digest]) for digest in sought) >= _LEAST_SOUGHT_BYTES:
-            held = await self._claim_where_held(sought)
-            chunks = {digest: data for digest, data in chunks.items() if digest not in held}
-        if chunks:
+        if chunks := chunks if is_claimed_anyway else await self._unless_held(chunks, sought):
             await (self._streams.store(chunks) if self._streams else self._spread(self._site, chunks))
 
-    async def _claim_where_held(self, digests: list[Digest]) -> set[Digest]:
-        """Such as libraries, or inputs that a copy has put on any server. After trouble they are only written again."""
+    async def _unless_held(self, chunks: Chunks, sought: list[Digest]) -> Chunks:
+        """Such as libraries, unchanged memory, or inputs that a copy has put on any server."""
+        if sum(len(chunks[digest]) for digest in sought) < _LEAST_SOUGHT_BYTES:
+            return chunks
+        if not self._expects_known and any(digest in self._known for digest in sought):
+            self._expects_known = True  # others will follow, and are looked up with their neighbours
+            self._locator.expect(list(self._known))
+        held = await self.claim_where_held(sought)
+        return {digest: data for digest, data in chunks.items() if digest not in held}
+
+    async def claim_where_held(self, digests: Sequence[Digest]) -> set[Digest]:
+        """Those that a server of the site has hashed lately, and promptly. They stay as if they had just been put."""
         held = set[Digest]()
 
         async def claim(server: Server, share: list[Digest]) -> None:
             with contextlib.suppress(StoreError):
                 held.update(await server.promptly(self._claim(server, share)))
 
-        await together(claim(*each) for each in (await holders_of(self._fleet, self._site, digests)).items())
+        async def claim_batch(batch: Sequence[Digest]) -> None:
+            shares = await holders_of(self._fleet, self._site, batch, self._locator)
+            await together(claim(*each) for each in shares.items())
+
+        await for_each(batches(digests, MAX_DIGESTS), claim_batch, _CLAIMS_AT_ONCE)
         return held
 
     async def _to_another_site(self, chunks: Chunks) -> None:
@@ -243,7 +262,7 @@ class SiteWriter:
         held = set[Digest]()
         for server in self._fleet.responsive(self._site):
             with contextlib.suppress(StoreError):
-                held.update(await unless_hung(self._claim(server, [d for d in digests if d not in held]), [server]))
+                held.update(await server.promptly(self._claim(server, [d for d in digests if d not in held])))
         return held
 
     async def _claim(self, server: Server, digests: list[Digest]) -> dict[Digest, int]:

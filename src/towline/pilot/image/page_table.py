@@ -4,6 +4,7 @@ No cut has a parent. A table lists the pages that the process has now, each with
 A page that it does not list is zero or its file's, whatever it held before.
 """
 
+from collections.abc import Container
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -69,6 +70,11 @@ class PageTable:
         pages["address"], pages["source"] = addresses, np.arange(len(pages))
         pages["keeps_zeros"] = np.repeat(keeps_zeros, lengths // PAGE_BYTES)
         return PageTable(pages, list(self.chunks), runs)
+
+    def keep_only(self, kept: Container[Digest]) -> None:
+        """The pages of the other chunks are then stored again, as if they were new."""
+        lost = [number for number, chunk in enumerate(self.chunks) if chunk.digest not in kept]
+        self.pages["chunk"][np.isin(self.pages["chunk"], lost)] = codec.NOT_STORED
 
     def to_store_again(self, earlier_chunks: int) -> npt.NDArray[np.int64]:
         """The indices of pages whose earlier chunk is mostly out of use, or is one of too many small chunks."""

@@ -623,9 +623,12 @@ class Processes:
         self._frozen = frozen
         return frozen
 
-    def forget_stored(self) -> None:
+    def forget_stored(self, kept: Collection[Digest] = ()) -> None:
         self._copies.forget_stored()
-        self._stored_pages = StoredPages()
+        if not kept:
+            self._stored_pages = StoredPages()
+        for table in self._stored_pages.tables.values():
+            table.keep_only(kept)
 
     def _empty_node(self) -> NodeImages:
         held = {each for entry in self._ranks.values() for each in entry.pids.generations_held}

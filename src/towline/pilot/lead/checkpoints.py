@@ -246,7 +246,11 @@ class Checkpoints:
             await self._copy_ahead(order)
         try:
             capture = await self._cutter.capture(
-                stay_parked=self.keeps_parked, patience_s=patience_s, copy_to=order.copy_to, urgency=order.urgency
+                stay_parked=self.keeps_parked,
+                patience_s=patience_s,
+                copy_to=order.copy_to,
+                urgency=order.urgency,
+                cut=order.cut,
             )
             self._reply(stored := await self._write(capture, order))
         except CannotCut as error:
@@ -294,11 +298,11 @@ class Checkpoints:
             sites=written.stored.sites,
             size_bytes=written.size_bytes,
             written_bytes=written.written_bytes,
-            pause_s=capture.pause_s,
+            pause_s=written.capture.pause_s,
             store_s=now_s() - started_s,
             left_behind=written.left_behind,
             holders=written.holders,
-            calls=capture.script.calls,
+            calls=written.capture.script.calls,
             at_boundary=self._is_cutting_between_steps,
         )
 

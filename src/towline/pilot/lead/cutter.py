@@ -1,4 +1,8 @@
-"""The lead's side of a cut: it takes all nodes through the steps, and writes the root manifest."""
+"""The lead's side of a cut: it takes all nodes through the steps, and writes the root manifest.
+
+Parked ranks are a second copy of their cut. So if such a cut needs something of a server that is hung or quiet, it is
+taken again at once, and the nodes write only what the sound servers lack. The last try waits for that server.
+"""
 
 import asyncio
 import contextlib
@@ -6,13 +10,13 @@ import itertools
 import logging
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, NoReturn
 
 import msgspec
 
 from towline.host.backoff import growing_waits
 from towline.host.clock import Stopwatch, now_s
-from towline.host.tasks import Wakeup, together
+from towline.host.tasks import Wakeup, first_of, together
 from towline.pilot.contracts import CannotCut
 from towline.pilot.lead.deliveries import Deliveries, DeliveryFacts
 from towline.pilot.lead.gang import Gang
@@ -23,7 +27,7 @@ from towline.pilot.node.incarnation import FILES
 from towline.pilot.node.scripts import saved_steps
 from towline.pilot.node.snapshot_index import write_index
 from towline.protocol import gang
-from towline.protocol.base import Refusal
+from towline.protocol.base import Digest, Refusal
 from towline.protocol.causes import CutProblem, Node
 from towline.protocol.jobs import Stored
 from towline.protocol.queue_calls import ScriptState
@@ -35,7 +39,14 @@ from towline.protocol.user_events import Position
 from towline.store.api import ServerId, StoreError
 from towline.store.client import StoreClient
 
+_MOST_TRIES = 3  # of one cut, since a swamped server is quiet too
+_REPEAT_PATIENCE_S = 2.0
+
 log = logging.getLogger(__name__)
+
+
+class _Gap(Exception):
+    """A part of a cut is not in prompt reach."""
 
 
 @dataclass(frozen=True)
@@ -62,6 +73,7 @@ class Written:
     written_bytes: int  # of that, what is new
     left_behind: list[str]
     holders: list[ServerId]  # as in `CutStored`
+    capture: Capture  # a later one than was given, if the cut was taken again
 
 
 class Cutter:
@@ -119,24 +131,34 @@ class Cutter:
         patience_s: float = 0.0,
         copy_to: Sequence[str] = (),
         urgency: Urgency = Urgency.RESTART,
+        cut: int | None = None,
     ) -> Capture:
-        """Tries again for `patience_s`, then raises CannotCut with the ranks running. Follow it with `end`."""
+        """Tries again for `patience_s`, then raises CannotCut with the ranks running. Follow it with `end`.
+
+        With `cut` it must be stored under that number. It may reuse a try for which the ranks are still parked.
+        """
         give_up_s = now_s() + patience_s
         if final and not await self._store.all_answer(sorted(self._written_at)):  # no later cut could make up for it
             self.start_afresh()
         for backoff_s in growing_waits(growth=2):
-            started_s = now_s()
+            started_s, reclaims = now_s(), False
             try:
                 async with self._turn, self._ended_on_refusal():
-                    return await self._capture(stay_parked, final, copy_to, urgency)
+                    if cut is not None and (reclaims := self._whole_owed and self._is_parked):
+                        reclaim = gang.Reclaim(attempt=self._attempt, cut=cut, copy_to=list(copy_to), urgency=urgency)
+                        await self._gang.ask_all(reclaim)
+                    return await self._capture(stay_parked, final, copy_to, urgency, reclaims)
             except CannotCut as error:
+                self._whole_owed |= reclaims  # what the nodes have kept is held only for this cut
                 if error.lasting or now_s() >= give_up_s:
                     raise
             # The ranks must get most of the time, or they would never reach a point where a cut is possible.
             await asyncio.sleep(max(now_s() - started_s, backoff_s))
         raise AssertionError
 
-    async def _capture(self, stay_parked: bool, final: bool, copy_to: Sequence[str], urgency: Urgency) -> Capture:
+    async def _capture(
+        self, stay_parked: bool, final: bool, copy_to: Sequence[str], urgency: Urgency, has_reclaimed: bool
+    ) -> Capture:
         times = Stopwatch()
         await self.deliveries.finish_dropping()
         if not final:
@@ -146,7 +168,7 @@ class Cutter:
         times.note("catch up")
         self._attempt += 1
         attempt, started_s = self._attempt, now_s()
-        park = gang.Park(attempt=attempt, final=final, whole=self._whole_owed)
+        park = gang.Park(attempt=attempt, final=final, whole=self._whole_owed, keeps_reclaimed=has_reclaimed)
         self._is_whole, self._is_parked = park.whole, True
         async with asyncio.timeout(None if final else self._timing.patience_s):
             statuses = await self._gang.ask_all(park, gang.CutStatus)
@@ -193,16 +215,22 @@ class Cutter:
     ) -> Written:
         """Raises CannotCut with the ranks running. `may_be_last`: they may be stopped as soon as it is stored."""
         try:
-            async with self._ended_on_refusal():
-                request = gang.Store(
-                    attempt=capture.attempt,
-                    cut=cut,
-                    copy_to=list(copy_to),
-                    urgency=urgency,
-                    priority=priority,
+            for tries in itertools.count(1):
+                async with self._ended_on_refusal():
+                    request = gang.Store(
+                        attempt=capture.attempt, cut=cut, copy_to=list(copy_to), urgency=urgency, priority=priority
+                    )
+                    request.confirm_at = self._where_to_confirm(capture, may_be_last or not copy_to)
+                    request.may_repeat = may_be_last and self._is_parked and not capture.final and tries < _MOST_TRIES
+                    try:
+                        return await self._write(capture, request)
+                    except _Gap as gap:
+                        log.info("cut %d is taken again: %s", cut, gap, extra=self._gang.own.facts)
+                self.start_afresh()
+                capture = await self.capture(
+                    stay_parked=True, patience_s=_REPEAT_PATIENCE_S, copy_to=copy_to, urgency=urgency, cut=cut
                 )
-                request.confirm_at = self._where_to_confirm(capture, may_be_last or not copy_to)
-                return await self._write(capture, request)
+            raise AssertionError
         except BaseException:
             self.start_afresh()  # some nodes may have stored their share, which nobody will copy
             raise
@@ -232,6 +260,8 @@ class Cutter:
         cut, copy_to = request.cut, request.copy_to
         nodes: list[gang.NodeStored] = await self._gang.ask_all(request, gang.NodeStored)
         capture.times.note("store")
+        if gap := next((node.gap for node in nodes if node.gap), None):
+            raise _Gap(gap)
         site = site_to_write(self._store, copy_to)
         sites = sorted({site, *(each for node in nodes for each in (node.site, *node.other_sites))})
         self._written_at.update(sites)
@@ -241,6 +271,8 @@ class Cutter:
         if capture.launched:
             parts[saved_steps.PART] = [await capture.launched.store(writer)]
         merging = self._gang.own.makers.merge_files(parts[FILES], self._store.reader(sites), writer)
+        if request.may_repeat:
+            merging = self._read_promptly(merging, nodes)
         files, index = await together(list[Awaitable[Any]]([merging, write_index(self._gang.launch, nodes, writer)]))
         snapshot = Snapshot(
             version=SNAPSHOT_VERSION,
@@ -280,7 +312,23 @@ class Cutter:
         self.deliveries.note_stored(cut, root, capture.delivery)
         stored = Stored(root=root, sites=sorted(self._written_at))
         holders = sorted({*writer.holders.values(), *(each for node in nodes for each in node.holders)})
-        return Written(stored, size_bytes, written_bytes, max((node.left_behind for node in nodes), key=len), holders)
+        return Written(
+            stored, size_bytes, written_bytes, max((node.left_behind for node in nodes), key=len), holders, capture
+        )
+
+    async def _read_promptly(self, reading: Awaitable[Digest], nodes: Sequence[gang.NodeStored]) -> Digest:
+        """For work that reads what these nodes have just written. Raises _Gap."""
+
+        async def give_up() -> NoReturn:
+            server = await self._store.until_one_in_trouble(each for node in nodes for each in node.holders)
+            raise _Gap(f"{server} has a part of it, and is hung or does not answer")
+
+        try:
+            return await first_of(reading, give_up)
+        except StoreError as error:
+            if error.code not in ("lost", "unreachable"):
+                raise
+            raise _Gap(str(error)) from None
 
     async def end(self, *, has_failed: bool = False) -> int:
         """For a cut that has failed, returns the bytes that the nodes have tried to write. A chunk counts once."""

@@ -2,8 +2,9 @@
 
 import asyncio
 import contextlib
+import itertools
 import sys
-from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Executor
 from typing import Any
 
@@ -166,7 +167,7 @@ class NodeCuts:
         self,
         incarnation: Incarnation,
         store: StoreClient,
-        open_cut: Callable[[gang.Park], Awaitable[NodeCut]],
+        open_cut: Callable[[gang.Park, Collection[Digest]], Awaitable[NodeCut]],
         announcer: Announcer,
     ) -> None:
         self._announcer = announcer
@@ -179,6 +180,9 @@ class NodeCuts:
         self._sizes: dict[Digest, int] = {}  # of the chunks that the last stored cut names
         self._manifests: dict[Digest, Sequence[Digest]] = {}  # of that cut
         self._holders: dict[Digest, ServerId] = {}  # of that cut's chunks and manifests
+        self._failed: Collection[Digest] = ()  # the new chunks of the last cut that was not stored
+        self._reclaimed: Collection[Digest] = ()  # for the next attempt
+        self.restored: dict[Digest, None] = {}  # the chunks of memory that the ranks came from, until a cut is stored
         self.on_error: Callable[[], None] = lambda: None  # for one of a store or of the system
 
     def expect(self, size_bytes: int, copy_to: Sequence[str], urgency: Urgency) -> None:
@@ -210,9 +214,11 @@ class NodeCuts:
     async def _start(self, step: gang.CutStep) -> asyncio.Task[Any] | None:
         async with self._changing:
             if step.attempt > self._attempt:
+                is_next = step.attempt == self._attempt + 1 and isinstance(step, gang.Park) and step.keeps_reclaimed
+                reclaimed, self._reclaimed = self._reclaimed if is_next else (), ()
                 self._attempt, self._tried = step.attempt, {}
                 await self._end()
-                self._cut = await self._open_cut(step) if isinstance(step, gang.Park) else None
+                self._cut = await self._open_cut(step, reclaimed) if isinstance(step, gang.Park) else None
             if step.attempt == self._attempt and isinstance(step, gang.EndCut):
                 await self._end()
             if step.attempt < self._attempt or self._cut is None:
@@ -233,6 +239,8 @@ class NodeCuts:
                 cut.thaw()
             case gang.Store():
                 return await self._write(cut, step)
+            case gang.Reclaim():
+                await self._reclaim(step)
             case gang.Weigh():
                 await cut.store("", counting := CountingWriter(NullWriter(), {}))
                 self._tried = counting.sizes
@@ -240,27 +248,41 @@ class NodeCuts:
     async def _write(self, cut: NodeCut, step: gang.Store) -> gang.NodeStored:
         site = site_to_write(self._store, step.copy_to)
         hold = Hold.of_cut(self._incarnation, step.cut)
-        writer = self._store.writer(site, hold, step.copy_to, step.urgency, step.priority)
+        known = dict.fromkeys(itertools.chain(self.restored, self._sizes, self._failed))
+        writer = self._store.writer(site, hold, step.copy_to, step.urgency, step.priority, known)
         self._announcer.forget()
         counting = CountingWriter(writer, self._sizes, self._announcer if cut.stays_parked else None, self._manifests)
         try:
             stored = await cut.store(site, counting)
         finally:
             self._tried = {digest: size for digest, size in counting.sizes.items() if digest not in self._sizes}
-        self._holders = await self._holders_of_earlier(counting.only_named, step) | writer.holders
-        self._sizes, self._manifests = counting.sizes, counting.manifests
+            self._failed = self._tried
+        self._sizes, self._manifests, self._failed = counting.sizes, counting.manifests, ()
+        self.restored.clear()
+        try:
+            self._holders = await self._holders_of_earlier(counting.only_named, step) | writer.holders
+        except StoreError as gap:
+            fate = "has lost" if gap.code == "lost" else "cannot reach"
+            stored.gap = f"the store {fate} a part of an earlier cut, so everything is to be written again: {gap}"
+            if not step.may_repeat:
+                raise CannotCut(stored.gap) from None
         stored.other_sites, stored.holders = sorted(writer.other_sites), sorted(set(self._holders.values()))
         return stored
 
     async def _holders_of_earlier(self, named: set[Digest], step: gang.Store) -> dict[Digest, ServerId]:
         if not step.confirm_at:
             return {digest: self._holders[digest] for digest in named if digest in self._holders}
-        try:  # only the output is hashed, since a move may be racing its pilot's end
-            return await self._store.confirm(named, step.confirm_at, hashes=step.cut >= FINAL_CUT)
-        except StoreError as gap:
-            fate = "has lost" if gap.code == "lost" else "cannot reach"
-            why = f"the store {fate} a part of an earlier cut, so everything is to be written again: {gap}"
-            raise CannotCut(why) from None
+        hashes = step.cut >= FINAL_CUT  # a move may be racing its pilot's end
+        return await self._store.confirm(named, step.confirm_at, hashes=hashes, is_prompt=step.may_repeat)
+
+    async def _reclaim(self, step: gang.Reclaim) -> None:
+        """Only if the ranks have stood still since the last stored cut, or most of what it claims would be stale."""
+        storing = self._steps.get(gang.Store)
+        if storing and storing.done() and not storing.cancelled() and not storing.exception():
+            hold = Hold.of_cut(self._incarnation, step.cut)
+            writer = self._store.writer(site_to_write(self._store, step.copy_to), hold, step.copy_to, step.urgency)
+            self._reclaimed = await writer.claim_where_held(list(self._sizes))
+            self._holders |= writer.holders
 
     async def close(self) -> None:
         async with self._changing:

@@ -5,7 +5,7 @@ import contextlib
 import dataclasses
 import functools
 import logging
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -118,6 +118,7 @@ class NodeIncarnation:
         )
         self._killing.callback(self._pages.stop_waiting)
         self._cleanup.callback(self._pages.free)
+        self._cuts.restored = self._pages.named
         self._knows_its_start = self._reads_ahead = False
         self._times, self._pace = Stopwatch(), PaceMeter()
         self.context = NodeContext(
@@ -479,13 +480,14 @@ class NodeIncarnation:
     def parts(self, *, final: bool) -> dict[str, Part]:
         return {FILES: self.files, **({} if final else self.steps.parts())}
 
-    async def _open_cut(self, park: gang.Park) -> NodeCut:
+    async def _open_cut(self, park: gang.Park, reclaimed: Collection[Digest]) -> NodeCut:
         if park.final:
             await self._end_processes()
             self.files.prepare_output()
         if park.whole:
-            for part in (self.files, self._rank_processes.processes, self._output):
-                part.forget_stored()
+            self.files.forget_stored()
+            self._output.forget_stored()
+            self._rank_processes.processes.forget_stored(reclaimed)
         return NodeCut(self.parts(final=park.final), None if park.final else self._rank_processes, self._output)
 
     async def _end_processes(self) -> None:

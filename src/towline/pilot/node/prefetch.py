@@ -98,6 +98,7 @@ class PageChunks:
         cargo.on_arrival, self._stop_awaiting_copy = arrivals.let_go, arrivals.stop_waiting
         self._coming: OrderedDict[Digest, None] = OrderedDict()  # in the order in which they are to be read
         self._wanted: set[Digest] = set()  # those that the restore has yet to take, as far as they are known
+        self.named: dict[Digest, None] = {}  # all that were ever wanted. The ranks' first cut may make them again
         self._reading: dict[Digest, asyncio.Task[None]] = {}
         self._turns = asyncio.Semaphore(_READS_AT_ONCE)
         self._freed = Wakeup()
@@ -159,6 +160,7 @@ class PageChunks:
     def _add(self, chunks: Sequence[Digest]) -> None:
         new = [chunk for chunk in chunks if chunk not in self._wanted]
         self._wanted.update(new)
+        self.named.update(dict.fromkeys(new))
         self._coming.update(dict.fromkeys(new))
         self._cargo.expect(new)
         for _ in range(min(len(new), _AWAITED_AT_ONCE - self._bringers)):

@@ -38,6 +38,7 @@ class Census:
         collector, servers = self._store.collector, self._fleet.servers(self._site)
         held, doubts, unsure = dict[Server, Keys](), list[bytes](), set[Server]()
         may_share = set[Server]()  # their files, so their copies are not known to be second ones
+        unwell = set[Server]()
 
         async def count(server: Server) -> None:
             keys, after = bytearray(), ""
@@ -48,6 +49,7 @@ class Census:
                     doubts.append(page.doubts)
                     unsure.update([] if page.is_sure and not server.disagreement else [server])
                     may_share.update([] if page.owns_folder else [server])
+                    unwell.update([] if page.is_well else [server])
                     if not (after := page.last):
                         held[server] = np.frombuffer(keys, np.uint64)
 
@@ -75,6 +77,7 @@ class Census:
                 collector.count_afresh()
                 raise StoreError("it has found a damaged row, and will read its manifests again") from None
         if request.audit and all_answered and not may_share:
+            held = {server: keys for server, keys in held.items() if server not in unwell}
             with contextlib.suppress(StoreError):  # it only saves room
                 await _give_up_second_copies(held, request.tickets)
         return verdicts
@@ -85,12 +88,14 @@ class Census:
         collector = self._store.collector
         digests = await collector.names.compute(collector.needed_among, digests)
         keeper = self._fleet.servers(self._site)[request.keeper]
-        whole = await keeper.call(Claim(digests=digests, hashed_within_s=0.0, afresh=True), dict[Digest, int])
-        collector.find(request.ticket).surplus.update(whole)
+        claim = Claim(digests=digests, hashed_within_s=0.0, afresh=True)
+        whole = await keeper.promptly(keeper.call(claim, dict[Digest, int]))
+        if not keeper.is_hung():
+            collector.find(request.ticket).surplus.update(whole)
 
 
 async def _give_up_second_copies(held: dict[Server, Keys], tickets: dict[int, str]) -> None:
-    """A repair makes them while a server is away.
+    """A repair makes them while a server is away, and a write that is repeated elsewhere does too.
 
     The copy that stays is at the first server in the list, so no two collections can each give up the other's copy.
     """

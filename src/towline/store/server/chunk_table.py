@@ -129,6 +129,7 @@ class ChunkTable:
                 self._next_query = None
                 return {row.digest: row for row in await self.off_loop(self.rows, asked)}
 
+        self.index.require_answers()
         if not self._next_query:
             self._next_query = (asked := list[Digest]()), asyncio.create_task(query(asked))
             self._next_query[1].add_done_callback(lambda task: task.cancelled() or task.exception())

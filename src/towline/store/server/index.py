@@ -5,6 +5,7 @@ fsync. Readers see only what is committed.
 
 SQLite reports a failed read as corruption, so such a report only makes the index `broken`: it serves nothing until it
 has been examined. It is replaced only on proof of damage, and what can still be read of it is kept (`salvage.py`).
+A query that makes no progress makes the server hung (`medium.py`), and those that would wait for it fail.
 """
 
 import asyncio
@@ -32,11 +33,14 @@ from towline.host.threads import ThreadPool
 from towline.protocol.versions import check_version
 from towline.store import spent
 from towline.store.api import StoreError
+from towline.store.hangs import HUNG_AFTER_S, SURELY_HUNG_S, TIMES_SLOWER
 
 INDEX_VERSION = 3
 INDEX_FILE, MIRROR_FILE = "index.sqlite", "mirror.sqlite"  # in the server's `path`
 _FULL_VACUUM = 1
 _CACHE_BYTES = 32 << 20
+_STEPS_OF_PROGRESS = 2000  # of SQLite's machine, or some hundred rows. Each sign takes the interpreter's lock
+_LOOK_EVERY_S = 0.25
 
 
 def _own_size(row: str) -> str:
@@ -174,6 +178,17 @@ def _open_examined(path: Path, suspect: bool) -> sqlite3.Connection:
         raise (OSError(errno.EIO, text) if _may_be_damage(error) else OSError(text)) from None
 
 
+class _Querier:
+    """A connection that only reads, and for one query at a time."""
+
+    def __init__(self, path: Path) -> None:
+        self.db, self.lock = connect(path), threading.Lock()
+        self.progress_at_s = math.inf  # of the query under way
+
+    def note_progress(self) -> None:
+        self.progress_at_s = now_s()
+
+
 class Index:
     def __init__(self, path: Path, before_commit: Callable[[], None], *, suspect: bool = False) -> None:
         """Blocks, but reads the whole file only if it is `suspect`. OSError if it cannot be read at present."""
@@ -183,14 +198,15 @@ class Index:
         self.path = path
         self._inode = path.stat().st_ino
         self._before_commit = before_commit
-        self._reader, self._scanner = connect(path), connect(path)
-        for db in (self._writer, self._scanner):  # or one commit's pages, and a large index's inner ones, do not fit
+        self._reader, self._scanner, self._checker = _Querier(path), _Querier(path), _Querier(path)
+        self._timed = self._reader, self._scanner  # a check gives no sign of progress, and holds up no request
+        for querier in self._timed:
+            querier.db.set_progress_handler(querier.note_progress, _STEPS_OF_PROGRESS)
+        for db in (self._writer, self._scanner.db):  # or one commit's pages, and a large index's inner ones, do not fit
             with contextlib.suppress(sqlite3.Error, UnicodeError):
                 db.execute(f"PRAGMA cache_size = -{_CACHE_BYTES >> 10}")
         with contextlib.suppress(sqlite3.Error, UnicodeError):  # or a statement of many rows would write in /tmp
             self._writer.execute("PRAGMA temp_store = MEMORY")
-        self._reading, self._scanning = threading.Lock(), threading.Lock()
-        self._checker, self._checking = connect(path), threading.Lock()
         self._thread = ThreadPool(1, "index")
         self._waiting: list[tuple[Change[Any], asyncio.Future[Any]]] = []  # bounded by the requests in progress
         self._ballast, self._waiting_frees_room = Ballast(path), False
@@ -213,6 +229,16 @@ class Index:
     @property
     def longest_recent_commit_s(self) -> float:
         return max(self._commits_s)
+
+    @property
+    def queries_hung_s(self) -> float:
+        """For how long a query has made no progress, if that is too long; or else 0."""
+        stalled_s = now_s() - min(querier.progress_at_s for querier in self._timed)
+        return stalled_s if stalled_s > max(HUNG_AFTER_S, TIMES_SLOWER * self.longest_recent_commit_s) else 0.0
+
+    def require_answers(self) -> None:
+        if self.queries_hung_s > SURELY_HUNG_S:
+            raise StoreError("it is hung, since its storage does not answer a read of its index")
 
     def measure_lag(self) -> None:
         """Makes a commit, unless one is under way, so that `lag_s` shows how the disk is doing now."""
@@ -245,17 +271,19 @@ class Index:
 
     def query(self, sql: str, values: Sequence[object] = (), *, slow: bool = False) -> list[Any]:
         """Blocks. A `slow` query holds up no ordinary one."""
-        db, lock = (self._scanner, self._scanning) if slow else (self._reader, self._reading)
-        return self._query(db, lock, sql, values)
+        return self._query(self._scanner if slow else self._reader, sql, values)
 
-    def _query(
-        self, db: sqlite3.Connection, lock: threading.Lock, sql: str, values: Sequence[object] = ()
-    ) -> list[Any]:
+    def _query(self, querier: _Querier, sql: str, values: Sequence[object] = ()) -> list[Any]:
+        while not querier.lock.acquire(timeout=_LOOK_EVERY_S):
+            self.require_answers()  # or the waiters would use up the threads that writes need too
         try:
-            with lock:
-                return db.execute(sql, values).fetchall()
+            querier.note_progress()
+            return querier.db.execute(sql, values).fetchall()
         except (sqlite3.Error, UnicodeError) as error:
             raise self._failure(error) from None
+        finally:
+            querier.progress_at_s = math.inf
+            querier.lock.release()
 
     def query_each(self, sql: str, values: Sequence[object]) -> list[Any]:
         """Blocks. `sql` has `IN ({})` where the values go, of which there may be any number."""
@@ -264,7 +292,7 @@ class Index:
 
     async def check(self) -> None:
         """Reads the whole file, while it goes on serving."""
-        query = functools.partial(self._query, self._checker, self._checking)
+        query = functools.partial(self._query, self._checker)
         if await asyncio.to_thread(query, "PRAGMA integrity_check(1)") != [("ok",)]:
             self.broken = True
         self.check_present()
@@ -343,10 +371,9 @@ class Index:
         if self._committer:
             await self._committer
         self._thread.shutdown()
-        self._scanner.interrupt()
-        self._checker.interrupt()
-        with self._checking, self._scanning, self._reading:
-            self._checker.close()
-            self._scanner.close()
-            self._reader.close()
+        self._scanner.db.interrupt()
+        self._checker.db.interrupt()
+        for querier in (self._checker, self._scanner, self._reader):
+            with querier.lock:
+                querier.db.close()
         self._writer.close()

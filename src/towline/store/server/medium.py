@@ -1,4 +1,8 @@
-"""Whether a server can take chunks. Its index says nothing of that: a bucket or a folder may refuse them by itself."""
+"""Whether a server can take chunks: its storage must write them, read them back, and answer for its index.
+
+A server that may be hung says so in each reply, and its callers then try elsewhere too (`hangs.py`). One that is sure
+refuses new chunks, so that no caller needs fresh news of it.
+"""
 
 import asyncio
 import contextlib
@@ -19,6 +23,7 @@ _SLOW_WRITE_S = 2.0
 _TRIAL_WAIT_S = 0.5
 _LATE_WRITE_S = 0.15  # a caller that asks after such a write should hear whether the disk has become slow
 _LOOK_EVERY_S = 0.25
+_READS_HANG = "it is hung, since its storage does not answer a read"
 
 
 class Medium:
@@ -31,13 +36,14 @@ class Medium:
         self._trial: asyncio.Task[None] | None = None
         self._trial_began_s = 0.0
         self._trial_read: asyncio.Task[None] | None = None
+        self._trial_reads_since_s, self._trial_read_ended_s = math.inf, -math.inf
         self._wrote_at_s = -math.inf
         self.doubts_reads = False  # a chunk could not be read, or was damaged, since the last trial
         self._read_failure = ""
 
     @property
     def hung_s(self) -> float:
-        return max(self.writes_hung_s, self._reads.hung_s)
+        return max(self.writes_hung_s, self._reads.hung_s, self._table.index.queries_hung_s)
 
     @property
     def writes_hung_s(self) -> float:
@@ -86,28 +92,48 @@ class Medium:
         if self._trial and not self._trial.done() and now_s() > self._trial_began_s + silence_s:
             raise StoreError("it cannot write: its storage does not answer")
         self.doubts_reads |= self._reads.hung_s > self._reads.limit_s
-        await self.require_readable(background)
+        await self._require_readable(background)
         if self._reads.hung_s > SURELY_HUNG_S:  # no copy counts until it has been read
-            raise StoreError("it is hung, since its storage does not answer a read")
+            raise StoreError(_READS_HANG)
 
-    async def require_readable(self, background: Tasks) -> None:
-        """Raises StoreError if a new file could not be read back, since no copy here would ever count."""
-        if (self.doubts_reads or self._read_failure) and (self._trial_read is None or self._trial_read.done()):
+    async def require_able(self, background: Tasks) -> None:
+        """Before it takes chunks. While a read hangs, a trial shows whether only that file does, as on a tape."""
+        self.doubts_reads |= bool(self._reads.hung_s) and now_s() > self._trial_read_ended_s + HUNG_AFTER_S
+        await self._require_readable(background)
+        while self._table.index.queries_hung_s or (self._reads.hung_s and self._is_trying_read()):
+            await asyncio.sleep(_LOOK_EVERY_S)
+            self._raise_unless_readable()
+
+    def _is_trying_read(self) -> bool:
+        return self._trial_read is not None and not self._trial_read.done()
+
+    async def _require_readable(self, background: Tasks) -> None:
+        if (self.doubts_reads or self._read_failure) and not self._is_trying_read():
             self.doubts_reads, self._trial_read = False, background.start(self._try_read())
             await asyncio.wait([self._trial_read], timeout=_TRIAL_WAIT_S)
+        self._raise_unless_readable()
+
+    def _raise_unless_readable(self) -> None:
+        """No copy that cannot be found and read back would ever count."""
+        self._table.index.require_answers()
         if self._read_failure:
             raise StoreError(f"it cannot read what it writes: {self._read_failure}")
+        if now_s() > self._trial_reads_since_s + max(SURELY_HUNG_S, self._reads.hung_after_s):
+            raise StoreError(_READS_HANG)
 
     async def _try_read(self) -> None:
         """If a new file can be read, the server can take copies, also in place of those that hang."""
         digest = digest_of(data := secrets.token_hex(8).encode())
         with contextlib.suppress(StoreError), self._table.changing_files([digest]), as_store_error():
             name, _ = await asyncio.to_thread(self._blobs.write, digest, data)
+            self._trial_reads_since_s = now_s()
             try:
                 is_whole = await asyncio.to_thread(self._blobs.read, name, cached=False) == data
                 self._read_failure = "" if is_whole else "other bytes come back"
             except OSError as error:
                 self._read_failure = error.strerror or repr(error)
+            finally:
+                self._trial_reads_since_s, self._trial_read_ended_s = math.inf, now_s()
             if not self._read_failure:
                 self._reads.excuse_overdue()
             await self._table.off_loop(self._blobs.delete, name)

@@ -58,8 +58,11 @@ class Reads:
         """For how long the oldest read has been under way, if that is too long; or else 0."""
         is_exhausted, now = len(self._overdue()) >= _MOST_OVERDUE, now_s()
         ages_s = [now - read.began_s for read in list(self._under_way) if is_exhausted or not read.is_excused]
-        usual_s = min(max(HUNG_AFTER_S, TIMES_SLOWER * self._longest_s), self.limit_s)
-        return max((age_s for age_s in ages_s if age_s > usual_s), default=0.0)
+        return max((age_s for age_s in ages_s if age_s > self.hung_after_s), default=0.0)
+
+    @property
+    def hung_after_s(self) -> float:
+        return min(max(HUNG_AFTER_S, TIMES_SLOWER * self._longest_s), self.limit_s)
 
     def excuse_overdue(self) -> None:
         """The rest of the disk has been seen to work, so only their files are out of reach, and not the server."""

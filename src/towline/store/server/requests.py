@@ -63,6 +63,7 @@ from towline.protocol.store import (
     StoreDatasetFiles,
     SurveyChunks,
     Sweep,
+    TryWayOut,
     Usage,
     WarmUp,
     WatchTurn,
@@ -99,6 +100,7 @@ from towline.store.server.reconcile import reconcile, retry_unreadable
 from towline.store.server.roots import Roots
 from towline.store.server.sending import Sender, Sending
 from towline.store.server.shared_connection import AnsweringEnd, LargeReplies
+from towline.store.server.way_out import WayOut
 from towline.store.server.window import Window
 from towline.store.spent import Timed, note
 from towline.store.wire import MAX_HEADER_BYTES, MAX_LEADER_HEADER_BYTES, Chunks, Exchange, Header, Wire, decode
@@ -115,7 +117,7 @@ _ROLES: list[tuple[tuple[type, ...], set[Role]]] = [
     ((StoreDatasetFiles,), {"user", "admin", "coordinator"}),
     ((Put, Claim), _WRITERS),
     ((Offer, Pull, Fetch, SealPack, Awaited, FollowCopies), {"store"}),
-    ((Reserve, SurveyChunks, GetNames, ListKeys, GiveUp), {"store"}),
+    ((Reserve, SurveyChunks, GetNames, ListKeys, GiveUp, TryWayOut), {"store"}),
     ((FindBlobs, OpenPacks, HandOver, DropPack, WatchTurn, LeaveReport, Carry, Carried), {"proxy"}),
     ((Bring, JoinChains, AwaitTurn, LeaveTurn), {"proxy"}),
     ((WarmUp,), {"proxy", "store"}),
@@ -152,6 +154,7 @@ class Requests:
         self.mirror = MirrorFile(store.index)
         self._pacer = Pacer(fleet, self._site)
         self._line = Line(fleet, lambda: self._intake.bytes_s + self._file_system.bytes_s)
+        self.way_out = WayOut(fleet)
         own_packs = OwnPacks(store, fleet.background)
         self._puts = Puts(store, own_packs)
         self._arrivals = Arrivals(fleet.network.deployment.timing.lease_s)
@@ -191,7 +194,7 @@ class Requests:
         return answer.found if isinstance(answer, Sending) else answer
 
     def _named(self, error: StoreError) -> StoreError:
-        is_named = str(error).startswith(("store ", "no ")) or error.code not in ("full", "unreachable")
+        is_named = str(error).startswith(("store ", "no ")) or error.code not in ("full", "unreachable", "declined")
         return error if is_named else StoreError(f"{self._name}: {error}", error.code)
 
     def _disk_state(self) -> tuple[float, float]:
@@ -291,8 +294,9 @@ class Requests:
                 self._arrivals.note(request.hold.name)
         if isinstance(request, Claim | Get | SurveyChunks) and self._store.packs.unindexed:
             await self._store.packs.take_in(request.digests)
-        if isinstance(request, Put | OpenPacks | Fetch):
-            await self._store.medium.require_readable(self._fleet.background)
+        if isinstance(request, Put | OpenPacks | HandOver | Fetch) or (isinstance(request, Claim) and request.hold):
+            self.way_out.require()
+            await self._store.medium.require_able(self._fleet.background)
         match request:
             case Claim(is_hint=True, hold=None):
                 return await self._store.glance(request.digests)
@@ -315,7 +319,9 @@ class Requests:
             case Get():
                 return await self.sender.answer(peer, request)
             case GetThrough():
-                data = await self._read_through.read(request.digest, request.sources, request.urgency)
+                data = await self.way_out.declining(
+                    self._read_through.read(request.digest, request.sources, request.urgency)
+                )
                 return await self.sender.of_chunks(peer, [data], request.urgency)
             case Locate():
                 return await self._directory.locate(request)
@@ -360,9 +366,14 @@ class Requests:
             case Steer():
                 return self._line.steer(request.orders)
             case Pull():
-                return await self._puller.pull(request)
+                return await self.way_out.declining(self._puller.pull(request))
             case Fetch():
-                return await self._fetcher.fetch(request)
+                fetched = await self._fetcher.fetch(request)
+                if fetched.failure and not fetched.arrived:
+                    await self.way_out.require_afresh()
+                return fetched
+            case TryWayOut():
+                return not await self.way_out.why_none()
             case SealPack():
                 return await self._fetcher.seal(request.pack)
             case Awaited():
@@ -371,6 +382,7 @@ class Requests:
             case FollowCopies():
                 return await self._additions.after(request.count)
             case Offer():
+                self.way_out.require("declined")
                 await self._puller.take_offer(self._server_of(peer), request)
                 return None
             case WarmUp():
@@ -409,7 +421,8 @@ class Requests:
             case CheckRoots():
                 return await uninterrupted(self._census.check(request))
             case ListKeys():
-                return await self._census.page(request.after)
+                keys = await self._census.page(request.after)
+                return replace(keys, is_well=not (self._store.medium.hung_s or self.way_out.problem))
             case GiveUp():
                 await self._census.give_up(request)
                 return None
@@ -498,6 +511,7 @@ class Requests:
 
     async def _require_writable(self) -> None:
         store, facts = self._store, self._store.index.facts
+        self.way_out.require()
         store.room.require(MAX_CHUNK_BYTES)
         if "disk" not in facts:
             await store.index.put_fact("disk", self._new_disk_identity)

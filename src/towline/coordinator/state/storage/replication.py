@@ -47,6 +47,7 @@ class Storage:
     # These are set by `room.py`.
     next_cut_bytes: int = 0  # the largest that a running job may bring
     needs_room: bool = False  # the next collection cannot wait
+    needs_audit: bool = False  # and it is to give up the chunks that two of the site's servers hold
     keeps_caches: bool = True
     freeable_bytes: int = 0
     crowded_until_s: float = float("-inf")  # until then it takes another site's cut only if all of that fits

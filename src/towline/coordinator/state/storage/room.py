@@ -10,7 +10,8 @@ that another root shares are never counted as freed. In order:
    that wait for their retries.
 2. Copies that are only a cache, and then those that enough other sites hold too (`spare_copies.py`).
 3. Cuts that are stuck, and that a newer one has overtaken.
-4. The older checkpoint, while the newest is whole at enough sites and nobody reads the older.
+4. The older checkpoint, while the newest is whole at enough sites and nobody reads the older. Then chunks that two
+   of the site's servers hold. That takes an audit, which is dear, so it is done once in a shortage.
 5. At a full site, its parts of other sites' cuts, and then of an output or a repair that is whole elsewhere. They are
    tried again once they seem to fit.
 6. A cut that is stored and does not count is copied, so that the checkpoint before it becomes the older one.
@@ -51,6 +52,7 @@ class _SiteRoom:
     reserved: dict[_Cut, int] = field(default_factory=dict)  # whatever has been under way since the last probe
     acted_at_s: float | None = None  # the last step; None while there is room enough
     is_exhausted: bool = False  # the last step found nothing to free
+    has_audited: bool = False  # in this shortage
 
 
 @dataclass
@@ -243,7 +245,7 @@ class Room:
         wanted_bytes = max(shortage_bytes, uploads.wanted_from_checkpoints(site))
         is_needed = wanted_bytes > 0 or self._outputs.awaits_room_at(site)
         if not (is_needed or uploads.awaits_room_at(site) or self._replication.awaits_room_at(site)):
-            room.acted_at_s, room.is_exhausted, storage.keeps_caches = None, False, True
+            room.acted_at_s, room.is_exhausted, room.has_audited, storage.keeps_caches = None, False, False, True
             self._spare_copies.leave(site)
             return
         room.is_exhausted &= shortage_bytes > 0
@@ -265,6 +267,7 @@ class Room:
             self._spare_copies.free(site)
             or self._drop_stuck_cuts(site)
             or (is_needed and self._drop_older_checkpoints(site, max(1, wanted_bytes)))
+            or self._give_up_doubles(room, storage)
             or (storage.usage.full and self._replication.withdraw_stuck_cuts(site))
             or (storage.usage.full and self._replication.withdraw_stuck_copy(site))
         ):
@@ -276,6 +279,11 @@ class Room:
 
     def _collect_soon(self, room: _SiteRoom, storage: Storage) -> None:
         room.acted_at_s, storage.needs_room = self._context.now_s, True
+
+    def _give_up_doubles(self, room: _SiteRoom, storage: Storage) -> bool:
+        if is_due := storage.usage.servers_up > 1 and not room.has_audited:
+            room.has_audited = storage.needs_audit = True
+        return is_due
 
     def _begun(self) -> Iterator[Job]:
         return iter(list(self._context.tables.index.begun.values()))

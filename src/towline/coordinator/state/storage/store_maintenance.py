@@ -358,12 +358,13 @@ class StoreMaintenance:
                 chores.spanned = spanned
                 context.instruct(ProbeStorage(site, sorted(spanned)))
             storage, audit = self._replication.storage[site], now_s >= chores.audit_at_s
+            audit |= storage.needs_audit
             wanted = (audit or chores.garbage_marks != context.garbage_marks) and now_s >= chores.rested_at_s
             ready = storage.reachable and storage.usage.servers_up and chores.collecting_since_s is None
             # Until all verdicts are taken in, the records name holders that a collection must not rely on.
             if ready and not self.has_verdicts_left and (wanted or storage.needs_room):
                 chores.collecting_since_s, chores.garbage_marks = now_s, context.garbage_marks
-                chores.auditing, storage.needs_room = audit, False
+                chores.auditing, storage.needs_room, storage.needs_audit = audit, False, False
                 storage.arrived.clear()
                 if audit:
                     chores.audited_disks = dict(chores.disks)
