@@ -6,6 +6,6 @@ Every connection looked its host up through the event loop, which runs two look-
 The lab uses only numeric addresses, which is why no fault test met it.
 
 Each name now has at most one look-up under way, on a thread of its own, and all callers share its answer. A numeric address needs no thread. A pool of threads was rejected, since a command would wait for its look-ups at its exit.
-The finder also proposed keeping the last answer. That was left out: it is not needed for this bug, and would send connections to a host that has been replaced.
+The finder also proposed keeping the last answer. Only [a slow one](one-dead-name-server-stops-service.md) is kept, since any other would send connections to a host that has been replaced.
 
 Test: `tests/net/test_host_names.py`. The finder's case, with real daemons, passes.

@@ -1,18 +1,19 @@
 """No name here reaches a real name server."""
 
 import asyncio
+import math
 import socket
 import threading
 from pathlib import Path
 
 import pytest
 
-from towline.net import sockets
+from towline.net import host_names, sockets
 
 
 @pytest.fixture
 def names(monkeypatch):
-    """`dead.test` times out only once `timed_out` is set."""
+    """`dead.test` fails, and `slow.test` is answered, only once `timed_out` is set."""
 
     class Names:
         asked, timed_out = [], threading.Event()
@@ -21,8 +22,9 @@ def names(monkeypatch):
         if flags & socket.AI_NUMERICHOST:
             return real(host, port, family, type, proto, flags)
         Names.asked.append(host)
-        if host == "dead.test":
+        if host in ("dead.test", "slow.test"):
             Names.timed_out.wait()
+        if host == "dead.test":
             raise socket.gaierror(socket.EAI_AGAIN, "no name server answers")
         return real("127.0.0.1", port, family, type, proto, flags)
 
@@ -47,3 +49,14 @@ async def test_retries_towards_a_name_that_does_not_resolve_hold_up_no_other(nam
     with pytest.raises(socket.gaierror):
         await sockets.connect("dead.test:1", Path())
     assert names.asked.count("dead.test") == 2
+
+
+@pytest.mark.parametrize(("slow_s", "look_ups"), [(0, 1), (math.inf, 3)])
+async def test_only_a_slow_answer_is_kept_for_the_retries(names, monkeypatch, slow_s, look_ups):
+    monkeypatch.setattr(host_names, "_SLOW_S", slow_s)
+    monkeypatch.setattr(host_names, "_answers", {})
+    monkeypatch.setattr(host_names, "_KEPT_S", 10**6)
+    names.timed_out.set()
+    for port in (1, 2, 3):
+        assert await host_names.look_up("slow.test", port) == (socket.AF_INET, ("127.0.0.1", port))
+    assert names.asked == ["slow.test"] * look_ups
