@@ -74,5 +74,11 @@ class Redeploy(Message):
     homes: list[str] = []  # as in `SiteLease`. It is sent again when these change
 
 
+class OtherAgents(Message):
+    """From an agent that stands by, before it refuses a Join. Its file may be older than the proxy's, or newer."""
+
+    addresses: list[str]  # of all the site's agents
+
+
 class Release(Message):
     """The proxy kills its ranks, removes its directories and exits."""

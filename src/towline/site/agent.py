@@ -23,7 +23,7 @@ from towline.net.link import Link
 from towline.net.network import Network
 from towline.protocol.base import Endpoint, Refusal
 from towline.protocol.identity import Identity
-from towline.protocol.pilot import Join
+from towline.protocol.pilot import Join, OtherAgents
 from towline.protocol.site import REPLACED, AgentView, Watch
 from towline.site.acting import ActingAgent
 from towline.site.marks import MarkFile
@@ -196,17 +196,18 @@ class Agent:
         elif self._acting:
             await self._acting.serve_proxy(link)
         else:
-            await Channel(link, Join, _refuse).wait_closed()
+            await Channel(link, Join, self._refuse).wait_closed()
+
+    def _refuse(self, channel: Channel, _: Join) -> None:
+        """The agent that acts may be newer than the proxy's list."""
+        channel.send(OtherAgents(addresses=[each.address for each in self._agents]))
+        raise Refusal("this agent stands by", "standby")
 
     def _show(self, _: Channel, watch: Watch) -> AgentView:
         saved = encode_saved_state(self._saved_state) if self._acting and watch.seen != self._stamp else None
         return AgentView(
             acting=self._acting is not None, takeovers=self._saved_state.takeovers, stamp=self._stamp, memory=saved
         )
-
-
-def _refuse(_: Channel, __: Join) -> None:
-    raise Refusal("this agent stands by", "standby")
 
 
 async def serve(home: Home, site: str, index: int) -> None:

@@ -17,7 +17,7 @@ from towline.net.network import STAGGER_S, Network
 from towline.net.race import first_success
 from towline.protocol.base import Endpoint, Incarnation, Message, Refusal
 from towline.protocol.deployment import Deployment, Timing
-from towline.protocol.pilot import RELEASED, Join, NodeLease, NodeOrders, Redeploy, Release, RenewNodeLease
+from towline.protocol.pilot import RELEASED, Join, NodeLease, NodeOrders, OtherAgents, Redeploy, Release, RenewNodeLease
 
 log = logging.getLogger(__name__)
 
@@ -38,6 +38,7 @@ class Uplink:
     def __init__(self, network: Network, node: Node) -> None:
         self._network, self._node = network, node
         self._channels: list[Channel] = []  # the joined one, and any whose Join is under way
+        self._other_agents: set[str] = set()  # the addresses that standbys have given
         self._renew_now = asyncio.Event()
         self._heard_s, self._has_heard = now_s(), False
         self._paid_time = asyncio.Timeout(None)
@@ -80,8 +81,9 @@ class Uplink:
         while now_s() - self._heard_s < self._longest_wait_s:
             try:
                 site = self._network.identity.site
-                agents = self._network.deployment.sites[site].agents
-                attempts = [functools.partial(self._join, Endpoint(site, agent.address)) for agent in agents]
+                listed = [agent.address for agent in self._network.deployment.sites[site].agents]
+                addresses = listed + sorted(self._other_agents.difference(listed))
+                attempts = [functools.partial(self._join, Endpoint(site, address)) for address in addresses]
                 channel = await first_success(attempts, STAGGER_S, Channel.close)
                 retries, level = self._retries(), logging.INFO
                 await self._renew(channel)
@@ -98,7 +100,7 @@ class Uplink:
 
     async def _join(self, agent: Endpoint) -> Channel:
         link = await self._network.dial(agent, role="agent", timeout_s=self._network.silence_s)
-        channel = Channel(link, NodeOrders | Redeploy | Release, self._hear)
+        channel = Channel(link, NodeOrders | OtherAgents | Redeploy | Release, self._hear)
         self._channels.append(channel)
         channel.closed.add_done_callback(lambda _: self._lose(channel))
         try:
@@ -110,10 +112,14 @@ class Uplink:
             raise
         return channel
 
-    def _hear(self, _: Channel, message: NodeOrders | Redeploy | Release) -> None:
+    def _hear(self, _: Channel, message: NodeOrders | OtherAgents | Redeploy | Release) -> None:
+        if isinstance(message, OtherAgents):
+            self._other_agents.update(message.addresses)
+            return
         if not isinstance(message, Redeploy):
             self._node.obey(message)
             return
+        self._other_agents.clear()
         self._network.home.other_homes |= set(message.homes)
         if message.deployment != msgspec.json.encode(self._network.deployment):
             try:
