@@ -185,6 +185,19 @@ async def test_a_step_ends_with_its_launcher_and_gets_its_signals(two_sites):
     assert (exited.failure, stdout) == (None, "124\ny\ntold\ntold\n0\n")
 
 
+@pytest.mark.parametrize(
+    ("launcher", "expected"),
+    [("srun -X", "saved\n0\n"), ("SLURM_DISABLE_STATUS=1 srun", "saved\n0\n"), ("srun", "137\n")],
+)
+async def test_an_interrupt_reaches_the_ranks_if_srun_shows_no_status(two_sites, launcher, expected):
+    script = f"""
+        set -m
+        {launcher} -n 1 sh -c 'trap "echo saved; exit 0" INT; touch up; while :; do sleep 0.05; done' 2>/dev/null &
+        until [ -e up ]; do sleep 0.05; done; kill -INT $!; wait $!; echo $?
+    """
+    assert (await outcome(two_sites, 2, script))[1] == expected
+
+
 async def test_background_processes_are_killed_under_srun_and_awaited_under_mpiexec(two_sites):
     script = """
         srun sh -c 'tail -f /dev/null & until [ "$(cat /proc/$!/comm)" = tail ]; do sleep 0.01; done'

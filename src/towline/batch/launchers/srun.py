@@ -54,6 +54,8 @@ FLAGS = table(
         "--multi-prog": Flag("multi-prog", 0),
         "-l --label": Flag("label", 0),
         "-K --kill-on-bad-exit": Flag("kill", 0),
+        "-X --disable-status": Flag("passes interrupts", 0),
+        "--quit-on-interrupt": Flag("quits", 0),
         "--overlap": Flag("overlap", 0),
         "-O --overcommit": Flag("overcommit", 0),
         "-E --preserve-env": Flag("preserve", 0),
@@ -65,8 +67,8 @@ FLAGS = table(
         "-p --partition -A --account -q --qos -C --constraint --prefer --reservation --time-min --comment"
         " --wckey --profile --acctg-freq --mail-type --mail-user -L --licenses --jobid --slurmd-debug"
         " --msg-timeout": Flag(HINT),
-        "--exact --exclusive -s --oversubscribe -u --unbuffered -v --verbose -Q --quiet -X --disable-status"
-        " --quit-on-interrupt --propagate --resv-ports --bcast --compress --send-libs --contiguous --nice --spread-job"
+        "--exact --exclusive -s --oversubscribe -u --unbuffered -v --verbose -Q --quiet"
+        " --propagate --resv-ports --bcast --compress --send-libs --contiguous --nice --spread-job"
         " --use-min-nodes -k --no-kill": Flag(HINT, 0),
     }
 )
@@ -88,6 +90,7 @@ _VARIABLES = {  # the later of two wins
     "devices": "SLURM_GRES SLURM_STEP_GRES",
     "label": "SLURM_LABELIO",
     "kill": "SLURM_KILL_BAD_EXIT",
+    "passes interrupts": "SLURM_DISABLE_STATUS",
     "overlap": "SLURM_OVERLAP",
     "overcommit": "SLURM_OVERCOMMIT",
 }
@@ -299,7 +302,9 @@ def _read_common(request: StepRequest, options: Options) -> None:
     def one_rank(option: str) -> int | None:
         return options[option].number(0, request.ranks - 1) if options.text(option).isdecimal() else None
 
-    request.killed_by = [signal.SIGHUP, signal.SIGINT, signal.SIGQUIT, signal.SIGTERM]
+    request.killed_by = [signal.SIGHUP, signal.SIGQUIT, signal.SIGTERM]
+    if is_on("quits") or not is_on("passes interrupts"):
+        request.killed_by.append(signal.SIGINT)
     request.ends_at_failure, request.describes_size = is_on("kill"), not is_on("preserve")
     request.overlaps, request.overcommits = is_on("overlap") or is_on("overcommit"), is_on("overcommit")
     request.label = b"%%(rank)%dd: " % len(str(request.ranks - 1)) * is_on("label")
