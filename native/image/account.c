@@ -25,11 +25,12 @@ static int is_hidden_from(void *caller, const char *name, const char *value) {
 }
 
 /* See SCRIPTS_THREADS in pilot/node/environment.py. csh is the one shell that asks `getenv` whether a variable is set.
-   `nproc` would give its value for the number of cores. */
-static int takes_default_threads(const char *name) {
+   `nproc` gives the value for the number of cores, and has no other way to count beyond 1,024. */
+static char *default_threads(void) {
     const char *program = program_invocation_short_name;
-    if (strcmp(name, "OMP_NUM_THREADS") || !strcmp(program, "csh") || !strcmp(program, "tcsh")) return 0;
-    return strcmp(program, "nproc") || !getenv("TOWLINE_NODE_CORES");
+    if (!strcmp(program, "csh") || !strcmp(program, "tcsh")) return 0;
+    char *cores = strcmp(program, "nproc") ? 0 : getenv("TOWLINE_NODE_CORES");
+    return cores ?: getenv("OMP_NUM_THREADS_ALL");
 }
 
 /* libc's is not called, since allocators ask for variables before dlsym can run. */
@@ -38,7 +39,7 @@ EXPORT char *getenv(const char *name) {
     char *value = 0;
     for (char **entry = environ; length && !value && entry && *entry; entry++)
         if (**entry == *name && !strncmp(*entry, name, length) && (*entry)[length] == '=') value = *entry + length + 1;
-    if (!value && takes_default_threads(name)) return getenv("OMP_NUM_THREADS_ALL");
+    if (!value && !strcmp(name, "OMP_NUM_THREADS")) return default_threads();
     int is_watched = *withheld && length && is_withheld(name, length);
     return is_watched && is_hidden_from(__builtin_return_address(0), name, value) ? 0 : value;
 }

@@ -97,3 +97,4 @@ class Since:
 
     # Level 8 is this release's.
     LOCAL_IDS_BY_NODE = 8  # in a batch script, SLURM_LOCALID counts the tasks of the script's node, not of the cell
+    CORES_OF_THE_ONE_NODE = 8  # a batch script that asks for no nodes has all its tasks' cores, as `nproc` counts them

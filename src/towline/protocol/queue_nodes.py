@@ -10,6 +10,7 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 from towline.protocol.jobs import JobSpec
+from towline.protocol.levels import Since
 from towline.protocol.steps import spans_of
 
 MOST_HOSTS = 1 << 17  # in a list that is expanded
@@ -38,10 +39,10 @@ def nodes_of(spec: JobSpec) -> list[QueueNode]:
     return nodes
 
 
-def scripts_node(spec: JobSpec) -> QueueNode | None:
-    """The node whose cores a batch script has, if it asked for nodes. Any other has the cores of its first slot."""
+def scripts_node(spec: JobSpec, level: int) -> QueueNode | None:
+    """The node whose cores a batch script has. Any other script has the cores of its first slot."""
     has_nodes = spec.queue and (spec.programs[0].slots_by_node or spec.queue.node_size != "asked")
-    return nodes_of(spec)[0] if has_nodes else None
+    return nodes_of(spec)[0] if has_nodes or (spec.queue and level >= Since.CORES_OF_THE_ONE_NODE) else None
 
 
 def host_list(nodes: Iterable[QueueNode]) -> str:

@@ -14,6 +14,7 @@ from towline.protocol.base import JobId
 from towline.protocol.cells import cells_of, index_at
 from towline.protocol.deployment import EMBEDDED, Deployment
 from towline.protocol.jobs import JobSpec, Program
+from towline.protocol.levels import LEVEL
 from towline.protocol.queue_nodes import nodes_of, scripts_node
 from towline.protocol.queue_variables import (
     JOB_IDS,
@@ -55,6 +56,7 @@ def build_environment(
     inherited: Mapping[str, str],
     rank: int | None = None,
     job: JobId = "",
+    level: int = LEVEL,
 ) -> dict[str, str]:
     """`rank` is the one whose cores it shares. A `before` or `after` step has none. `job` is its `known_id`."""
     software, settings = read_software(bundle), read_settings(bundle)
@@ -80,7 +82,7 @@ def build_environment(
     else:
         env |= {"OMP_NUM_THREADS": threads} | spec.env
     env.pop(SCRIPTS_CORES, None)
-    if node := scripts_node(spec):
+    if node := scripts_node(spec, level):
         env[SCRIPTS_CORES] = str(node.cores)
     for name in spec.queue.unset if spec.queue else ():
         env.pop(name, None)

@@ -362,7 +362,7 @@ class RankProcesses:
 
     def _bind(self, rank: int, pid: int) -> None:
         if (slot := self._slot_of(rank)) is not None and (step := self._steps.of(rank).step).has_own_cores:
-            node = None if step.request else scripts_node(self._spec)
+            node = None if step.request else scripts_node(self._spec, self._context.launch.level)
             slots = node.slots if node else [slot]
             self._claim.bind(pid, [core for each in slots for core in self._cores.get(each, ())])
 
@@ -517,8 +517,8 @@ class RankProcesses:
         if places := self._steps.of(root).places:
             return launched_environment(self._spec, self._bundle, step, places, step.rank_of(root), setups)
         inherited = of_the_site(self._context.home.deployment, self._bundle)
-        slot, job = self._slot_of(root), self._known_id()
-        return build_environment(self._spec, self._files.cwd, self._bundle, setups, inherited, slot, job)
+        slot, job, level = self._slot_of(root), self._known_id(), self._context.launch.level
+        return build_environment(self._spec, self._files.cwd, self._bundle, setups, inherited, slot, job, level)
 
     def resident_bytes(self) -> int:
         return sum(map(memory.resident_bytes, self.processes.pids().values()))
