@@ -8,8 +8,14 @@ import pytest
 
 from tests.end_to_end.test_directives import me, write  # noqa: F401
 from tests.support.command import shared_home, towline  # noqa: F401
+from towline.batch.next_jobs import Caller, next_job
+from towline.batch.whole_nodes import WholeNodes
 from towline.embedded import describe_local
 from towline.protocol.deployment import EMBEDDED
+from towline.protocol.jobs import JobSpec, Program
+from towline.protocol.levels import LEVEL
+from towline.protocol.queue_job import QueueJob
+from towline.protocol.settings import Submitter
 
 CORES = len(os.sched_getaffinity(0))  # of the deployment on this machine
 COUNT = "echo $(mpiexec echo x | wc -l)"
@@ -105,7 +111,20 @@ def test_every_way_to_count_a_whole_nodes_cores_gives_its_size(three_cores):
     assert three_cores("run", "job.slurm").stdout == "x x x\n" * 7 + "x\n"
 
 
-@pytest.mark.parametrize("directive", ["#SBATCH -n 1 --exclusive", "#SBATCH -N 1 -n 3"])
+@pytest.mark.parametrize("directive", ["#SBATCH -n 1 --exclusive", "#SBATCH -N 1 -n 3", "#SBATCH -n 3"])
 def test_nproc_gives_the_nodes_cores_and_a_rank_has_one_thread(three_cores, directive):
     write(three_cores, f"#!/bin/sh\n{directive}\nnproc; mpiexec -n 1 nproc")
     assert three_cores("run", "job.slurm").stdout == "3\n1\n"
+
+
+def test_nproc_counts_more_cores_than_a_set_of_the_usual_size_holds(three_cores):
+    write(three_cores, "#!/bin/sh\n#SBATCH -n 1\nTOWLINE_NODE_CORES=5120 nproc")
+    assert three_cores("run", "job.slurm").stdout == "5120\n"
+
+
+@pytest.mark.parametrize("cores_now", [2, 4, 8])
+def test_a_chain_keeps_the_size_of_its_whole_nodes_through_an_edit(cores_now):
+    program = Program(ranks=4, argv=["sh"], executable="sh", slots_by_node=[4])
+    spec = JobSpec(programs=[program], inputs="0" * 64, batch=True, queue=QueueJob(queue="slurm", node_size="whole"))
+    caller = Caller(spec, "1", "/run", {}, {}, Submitter(), 0o22, {}, LEVEL, WholeNodes(cores_now, 100))
+    assert next_job("slurm", ["leg"], "#!/bin/sh\n#SBATCH -N 1\n", caller, "2").spec.ranks == 4

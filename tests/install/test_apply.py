@@ -313,3 +313,17 @@ def test_a_site_is_not_current_once_its_release_has_been_installed_anew(start, m
     for installation, is_current in (("000000", True), ("111111", False)):
         monkeypatch.setattr(sys, "prefix", str(home.path / "releases" / f"0123456789ab.{installation}"))
         assert bool(at_site._Site("a")._applied().settings) == is_current
+
+
+def test_a_users_old_file_decides_neither_a_nodes_size_nor_a_datasets_copies(start):
+    sites = start("a")
+    (data := sites.top / "era5").mkdir()
+    (data / "wind").write_text("westerly\n")
+    sites.towline("add-user", "ann", home := sites.top / "ann")
+    with sites.editing() as settings:
+        settings["datasets"], settings["whole_node_cores"] = {"era5": {"a": str(data)}}, 3
+        settings["sites"]["a"] |= {"slots_per_node": 4, "node_limit": 1}
+    apply(sites)
+    ann = Command(home, sites.towline.cwd)
+    ann.script("job", f"#SBATCH --nodes=1\nmpiexec cat {data}/wind")
+    assert ann("run", "--dataset", "era5", "job").stdout == "westerly\n" * 3

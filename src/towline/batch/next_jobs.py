@@ -185,6 +185,9 @@ def _whole_nodes_after(caller: Caller) -> WholeNodes:
     cores = max(spec.programs[0].slots_by_node, default=0) * spec.size_at(0).cores
     if own and own.node_size == "told":
         return caller.whole_nodes._replace(cores=cores or spec.ranks * spec.size_at(0).cores)
+    were_whole = own and own.node_size == "whole" and len(spec.programs) == 1 and not caller.whole_nodes.are_shares
+    if were_whole and 0 < cores <= caller.whole_nodes.cores - spec.size_at(0).cores:  # an edit has made them larger
+        return caller.whole_nodes._replace(cores=cores)
     return caller.whole_nodes._replace(cores=max(cores, caller.whole_nodes.cores))
 
 

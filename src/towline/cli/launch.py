@@ -128,7 +128,7 @@ def submit(dry_run: bool, as_json: bool, **options: Any) -> None:
         with progress_bar("Sending") as progress:
             ids = client.submit_members(members, job.key, progress, note)
         show_submitted(ids, as_json)  # at once, since an interrupt no longer withdraws them
-        if client.home.deployment.copies < 2:
+        if client.home.deployment.copies < 2 and client.settings().copies < 2:
             note("this deployment has one site, so it keeps one copy of a job's data")
 
 
@@ -206,6 +206,9 @@ def _expand(job: Job, withheld_stdin: str = "") -> list["Member"]:
     from towline.client.members import expand  # slow to import, so `run` starts its daemons first
 
     home = Home(default_home())
+    if home.file.exists() and home.is_handed_out:
+        with connect() as client:
+            return expand(job, client.settings(), withheld_stdin)
     return expand(job, home.deployment if home.file.exists() else None, withheld_stdin)
 
 

@@ -31,6 +31,7 @@ from towline.host.tasks import batches
 from towline.protocol import api
 from towline.protocol.base import JobId, Message, Refusal
 from towline.protocol.chains import Chains, place_of
+from towline.protocol.deployment import Deployment
 from towline.protocol.identity import Identity
 from towline.protocol.jobs import ENDED, JobSpec, JobStatus, StoryLine
 from towline.protocol.stacks import Stack
@@ -97,12 +98,16 @@ class Client:
     def _session(self) -> Session:
         return self._connection.session
 
+    def settings(self) -> Deployment:
+        """The deployment's present settings, which a user's own `deployment.toml` may lack."""
+        return self._run(self._session.settings())
+
     def submit(self, job: Job, progress: Progress | None = None) -> list[JobId]:
         """Returns once the submission is acknowledged: one id for each member."""
         from towline.client.members import expand
 
         job = with_own_directives(job)
-        return self.submit_members(expand(job, self.home.deployment), job.key, progress)
+        return self.submit_members(expand(job, self.settings()), job.key, progress)
 
     def submit_members(
         self,
@@ -128,7 +133,7 @@ class Client:
         from towline.client.upload import Submission
 
         job = with_own_directives(job)
-        members = expand(job, self.home.deployment)
+        members = expand(job, self.settings())
         self._run(Submission(self._session, members, job.key, on_note).check())
         return [member.spec for member in members]
 

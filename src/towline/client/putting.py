@@ -62,7 +62,7 @@ async def put(
     on_wait: Callable[[JobStatus], object] | None,
 ) -> dict[JobId, Placed]:
     """Raises Refusal if any job does not get them, once all the others have."""
-    await asyncio.to_thread(check_files, files, may_send_keys=session.network.home.deployment.is_one_machine)
+    await asyncio.to_thread(check_files, files, may_send_keys=(await session.settings()).is_one_machine)
     waiting = _Waiting(problems={job.id: f"it has ended already, as {job.state}" for job in jobs if job.state in ENDED})
     unended = [job for job in jobs if job.state not in ENDED]
     placeholders_in, places = functools.cache(columns_in), dict[JobId, tuple[str, ...]]()

@@ -7,12 +7,15 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+import msgspec
+
 from towline.host.home import Home
 from towline.net.leader import LeaderConnection
 from towline.net.network import Network
 from towline.protocol import api
 from towline.protocol.api import MOVING_BEHIND_FENCES, GetJobs, GetSites, SiteStatus
 from towline.protocol.base import JobId, Message, Refusal
+from towline.protocol.deployment import Deployment
 from towline.protocol.identity import Identity
 from towline.protocol.jobs import JobStatus
 from towline.store.client import StoreClient
@@ -96,6 +99,12 @@ class Session:
         self.leader: LeaderConnection = leader
         self.on_delay = on_delay
         self.store = StoreClient(self.network, self._list_stores)
+
+    async def settings(self) -> Deployment:
+        """For all but addresses, which are the only part of its file that a user must keep current."""
+        if not self.network.home.is_handed_out:
+            return self.network.deployment
+        return msgspec.json.decode(await self.leader.call(api.GetSettings(), bytes), type=Deployment)
 
     async def _list_stores(self) -> dict[str, list[str]]:
         return {site.name: site.stores for site in await self.leader.call(GetSites(), list[SiteStatus]) if site.stores}

@@ -94,15 +94,16 @@ class Submission:
         known = await session.leader.call(Submit(key=self._key, specs=specs, uploaded_to="", dry_run=True), list[JobId])
         if missing and not known:
             raise missing
-        listed = session.network.deployment.datasets
+        settings = await session.settings()
+        listed = settings.datasets
         datasets = [path for use in specs[0].datasets for path in listed[use.name].values()]
         exclude = [*_private_paths(session, members), *self._left_out]
         scans = await asyncio.to_thread(_scan, members, exclude, datasets, in_use=self._in_use)
-        if not session.network.home.deployment.is_one_machine:
+        if not settings.is_one_machine:
             asked_for = {path for member in members for path in member.asked_for}
             await asyncio.to_thread(_refuse_keys, scans.values(), asked_for)
         if not known:
-            first, is_one_machine = members[0], session.network.deployment.is_one_machine
+            first, is_one_machine = members[0], settings.is_one_machine
             advice = advise_on_outside_paths(first, scans[_sent_by(first)].paths, is_one_machine=is_one_machine)
             if advice and not self._in_use:  # workflow tools show a stand-in's notes as errors
                 self._tell(advice)
@@ -177,7 +178,7 @@ class Submission:
         """All members share their `DatasetUse` objects."""
         session, datasets = self._session, list[Dataset]()
         for use in self._members[0].spec.datasets:
-            datasets.append(await survey_dataset(session.store, session.network.deployment, use.name, progress))
+            datasets.append(await survey_dataset(session.store, await session.settings(), use.name, progress))
             use.content_id = datasets[-1].content_id
         return datasets
 

@@ -45,6 +45,7 @@ _READS = (
     api.GetRemoved,
     api.GetStory,
     api.Explain,
+    api.GetSettings,
     api.GetSites,
     api.GetPilots,
     api.GetTimeline,

@@ -24,6 +24,11 @@ class Home:
         self.listen_instead: dict[str, str] = {}  # for a daemon in a batch job: what to bind for its own address
         self.other_homes = frozenset[str]()  # for a proxy: the `reported_path` of each of the deployment's hosts
 
+    @property
+    def is_handed_out(self) -> bool:
+        """Whether it is a copy from `add-user` or `export`, whose file may lack the admin's later edits."""
+        return not self.authority.with_suffix(".key").exists()
+
     @cached_property
     def deployment(self) -> Deployment:
         deployment = read_toml(self.file, Deployment)

@@ -277,6 +277,10 @@ class StoresChecked(Record):
     delivering: list[JobId] = []  # some unended jobs that may need files which `leaving` or `roots` put out of reach
 
 
+class GetSettings(Message):
+    """-> bytes: the coordinator's `Deployment`, as JSON"""
+
+
 class GetSites(Message):
     """-> list[SiteStatus]"""
 
@@ -320,6 +324,7 @@ Request = (
     | Drain
     | AcceptLoss
     | CheckStores
+    | GetSettings
     | GetSites
     | GetPilots
     | GetTimeline
@@ -378,4 +383,4 @@ def roots_of(specs: list[JobSpec]) -> list[Digest]:
     return list(dict.fromkeys(root for spec in specs for root in spec.roots))
 
 
-NOT_ABOUT_JOBS = (GetSites, GetPilots, Drain, AcceptLoss, CheckStores)
+NOT_ABOUT_JOBS = (GetSettings, GetSites, GetPilots, Drain, AcceptLoss, CheckStores)

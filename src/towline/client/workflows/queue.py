@@ -57,7 +57,7 @@ class Queue:
     def _submit(self, words: Sequence[str]) -> list[Entry]:
         self.ledger.forget_old_jobs()
         is_settled, copied_at = functools.cache(self._is_settled), time.time()
-        with read_call(words, self._own_options, self._client.home.deployment) as call:
+        with read_call(words, self._own_options, self._client.settings()) as call:
             for needs in filter(None, (member.needs for member in call.members)):
                 needs.is_settled = is_settled
             fetched = {top: self._fetched_to(top) for top in {member.directory for member in call.members}}

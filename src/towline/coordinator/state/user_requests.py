@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 
+import msgspec
 from msgspec.structs import replace
 
 from towline.coordinator.state import branches
@@ -135,6 +136,8 @@ class UserRequests:
                 return slot_hours(
                     self.context, who, request, [each.job for each in self.lifecycle.incarnations.active.values()]
                 )
+            case api.GetSettings():
+                return msgspec.json.encode(self.context.deployment)
             case api.GetSites():
                 return take_turn(self.views.sites())
             case api.GetPilots():
