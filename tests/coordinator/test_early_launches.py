@@ -69,6 +69,7 @@ def test_they_run_once_it_counts_and_not_before():
 
 def lose_the_cut():
     scene, job, early = filled_before_its_cut_counts()
+    scene.until(lambda: not scene.record(job).is_live)  # or the parked ranks would be cut again
     scene.destroy(early.launch.resume.root)
     scene.hold_back_counts = False
     scene.settle()

@@ -361,7 +361,7 @@ def test_a_new_leader_finishes_the_rescue_that_it_inherits_and_knows_how_far_the
     scene.faults.strike("election")
     scene.until(lambda: scene.record(job).epoch > 1)
     record = scene.record(job)
-    assert len(record.checkpoints) == 1 and 180 < record.progress_s < 200
+    assert len(record.checkpoints) == 2 and 180 < record.progress_s < 200, "its first cut, and its last"
     assert "its pilot was about to end" in str(scene.story(job))
     scene.settle()
 

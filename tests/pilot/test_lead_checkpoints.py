@@ -4,12 +4,15 @@ import asyncio
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
+import pytest
+
 from towline.host.tasks import Wakeup
 from towline.pilot.contracts import CannotCut
 from towline.pilot.lead import checkpoints
 from towline.protocol.base import Incarnation
 from towline.protocol.delivery import DeliveryTerms
 from towline.protocol.orders import BetweenSteps, TakeCut
+from towline.protocol.transfers import Urgency
 
 INCARNATION = Incarnation("1", 1)
 
@@ -26,9 +29,9 @@ async def start_lead(**deliveries):
     async def capture(**_):
         raise await lead.failures.get()
 
-    cutter.capture.side_effect = capture
+    cutter.capture.side_effect, events = capture, AsyncMock(note=Mock(), are_due=False)
     lead.cuts = checkpoints.Checkpoints(
-        INCARNATION, cutter, Mock(), 600.0, Wakeup(), Mock(), only_between_steps=False, is_idle=lambda: False
+        INCARNATION, cutter, events, 600.0, Wakeup(), Mock(), only_between_steps=False, is_idle=lambda: False
     )
     lead.serving = asyncio.create_task(lead.cuts.serve_orders())
     await settle()
@@ -83,4 +86,34 @@ async def test_no_cut_builds_on_what_was_copied_ahead_of_one_that_then_failed():
         await asyncio.sleep(0)
     await settle()
     assert lead.cutter.store.called and lead.cutter.start_afresh.called
+    lead.serving.cancel()
+
+
+@pytest.mark.parametrize("urgency", [Urgency.PERIODIC, Urgency.RESCUE])
+async def test_a_last_resort_calls_off_a_periodic_cut_but_not_one_that_races_the_same_end(urgency):
+    lead = await start_lead()
+    lead.cutter.capture.side_effect = None
+
+    async def store(*_, **__):
+        await asyncio.Event().wait()
+
+    lead.cutter.store.side_effect = store
+    lead.cuts.order(TakeCut(incarnation=INCARNATION, cut=1, urgency=urgency))
+    await settle()
+    lead.cuts.cut_unasked()
+    await settle()
+    assert lead.cutter.store.call_count == (2 if urgency == Urgency.PERIODIC else 1)
+    lead.serving.cancel()
+
+
+@pytest.mark.parametrize("stay_parked", [False, True])
+async def test_parked_ranks_are_not_let_go_before_a_second_try(stay_parked):
+    lead = await start_lead()
+    lead.cutter.capture.side_effect = None
+    lead.cuts.order(TakeCut(incarnation=INCARNATION, cut=1, stay_parked=True))
+    await settle()
+    lead.cuts.order(TakeCut(incarnation=INCARNATION, cut=2, stay_parked=stay_parked))
+    await settle()
+    calls = [name for name, *_ in lead.cutter.mock_calls if name in ("capture", "end")]
+    assert calls == (["capture", "capture"] if stay_parked else ["capture", "end", "capture", "end"])
     lead.serving.cancel()

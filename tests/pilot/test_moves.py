@@ -271,3 +271,28 @@ async def test_a_cut_does_not_build_on_one_that_is_out_of_reach(tmp_path, is_wip
             with pytest.raises(AssertionError, match=f"{fate} a part of an earlier cut"):
                 await run.cut()
         assert (await rig.fetch(await run.cut(**how)) / "data").stat().st_size == 9_000_000
+
+
+async def test_parked_ranks_can_be_cut_again_and_then_go_on_or_move(rig, tmp_path):
+    script = f"""if True:
+        import os, socket
+        one, other = socket.socketpair()
+        steps = os.open("{tmp_path}/steps", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+        while not os.path.exists("{tmp_path}/go"):
+            one.send(b"x")
+            os.write(steps, other.recv(1))
+        print("done")
+    """
+    spec = await rig.spec(1, sys.executable, "-c", script, env={"TOWLINE_WRITABLE": str(tmp_path)})
+    run, steps = rig.launch(spec, nodes := await rig.add_nodes("a")), tmp_path / "steps"
+    while not (steps.exists() and steps.stat().st_size):
+        await asyncio.sleep(0.05)
+    await run.cut(stay_parked=True)
+    await run.cut(stay_parked=True, whole=True)
+    checkpoint, done = await run.cut(stay_parked=True), steps.stat().st_size
+    run.nodes[0].order(Unpark(incarnation=run.incarnation, cut=3))
+    while steps.stat().st_size == done:
+        await asyncio.sleep(0.05)
+    await run.stop()
+    (tmp_path / "go").touch()
+    assert await rig.printed(await rig.launch(spec, nodes, checkpoint).report(Exited)) == "done\n"

@@ -50,7 +50,8 @@ def test_a_notice_moves_the_job_and_the_second_copy_goes_to_its_next_site():
     bench.tell(bench.running("c", "z"))
     (cut,) = only(CutJob, bench.tell(bench.running("a", "x", ends_in_s=30, warned=True)))
     assert cut.stay_parked and cut.copy_to == ["a", "c", "b"]
-    assert only(StopJob, bench.tell(events.CutStored(job="1", cut=1, sites=["a"])))
+    assert not only(StopJob, bench.tell(events.CutStored(job="1", cut=1, sites=["a"])))
+    assert only(StopJob, bench.wait(29)), "its pilot ends before the cut counts"
     assert not only(PlaceJob, bench.tell(events.JobVacated(job="1")))
     (place,) = only(PlaceJob, bench.tell(events.CutCommitted(job="1", cut=1, sites=["a", "c"])))
     assert place.shares[0].pilot == "z"

@@ -19,8 +19,9 @@ def waiting(count):
 
 
 def obey(order):
-    if isinstance(order, CutJob):
-        return events.CutStored(job=order.job, cut=order.request, sites=["a"])
+    if isinstance(order, CutJob):  # with one site, it counts at once
+        cut = {"job": order.job, "cut": order.request, "sites": ["a"]}
+        return [events.CutStored(**cut), events.CutCommitted(**cut)]
     return events.JobVacated(job=order.job) if isinstance(order, StopJob) else None
 
 

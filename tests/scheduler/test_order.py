@@ -8,6 +8,7 @@ from towline.protocol.transfers import Urgency
 from towline.scheduler import events
 from towline.scheduler.estimates import Bandwidth
 from towline.scheduler.instructions import CopyCut, CutJob, PlaceJob, Reorder, RequestPilot, StopJob, UnparkJob
+from towline.scheduler.transfers import first_cuts
 from towline.sim.simulate import simulate
 
 GB = 10**9
@@ -167,8 +168,23 @@ def test_an_estimate_falls_as_fast_as_it_rises_but_only_if_nothing_else_holds_th
     assert after(1 / 8, False) == 1
 
 
+@pytest.fixture
+def one_cut_each(monkeypatch):
+    """As for jobs whose cuts are too long for two."""
+    monkeypatch.setattr(first_cuts, "LONGEST_LEAD_S", 0.0)
+
+
 @pytest.mark.parametrize("bytes_s", [GB, GB / 5])
-def test_departures_are_brought_forward_when_the_storage_slows(bytes_s):
+def test_first_cuts_are_brought_forward_when_the_storage_slows(bytes_s):
+    scene = Scene("12345678", ends_in_s=2000)
+    scene.run(1400)
+    scene.run(0, *(scene.running("a", job, ends_in_s=30, warned=True) for job in "12"))
+    rescued = {cut.job for cut in only(CutJob, scene.write_at("12", bytes_s, 15)) if cut.urgency == Urgency.RESCUE}
+    assert bool(rescued - set("12")) == (bytes_s < GB)
+
+
+@pytest.mark.parametrize("bytes_s", [GB, GB / 5])
+def test_departures_are_brought_forward_when_the_storage_slows(bytes_s, one_cut_each):
     scene = Scene("12345678", ends_in_s=2000)
     scene.run(1400)
     scene.run(0, *(scene.running("a", job, ends_in_s=30, warned=True) for job in "12"))
@@ -188,7 +204,7 @@ def test_a_write_that_has_no_rate_yet_is_not_taken_for_a_sign_of_full_storage():
     assert storage.bytes_s == believed_bytes_s
 
 
-def test_a_job_that_left_too_early_runs_on_once_the_storage_has_recovered():
+def test_a_job_that_left_too_early_runs_on_once_the_storage_has_recovered(one_cut_each):
     scene = Scene("12345678", ends_in_s=2000)
     scene.run(1400)
     scene.run(0, *(scene.running("a", job, ends_in_s=30, warned=True) for job in "12"))
@@ -203,9 +219,10 @@ def test_a_job_that_left_too_early_runs_on_once_the_storage_has_recovered():
 def test_a_job_under_notice_runs_on_until_it_has_somewhere_to_go_or_must_be_cut(slots_after_s):
     scene = Scene("1")
     scene.run(500)
-    assert not parked(scene.run(slots_after_s or 140, scene.notice("1")))
+    (first,) = only(CutJob, scene.run(slots_after_s or 160, scene.notice("1")))
+    assert not first.stay_parked and first.priority.due_in_s == 200
     (cut,) = parked(scene.run(1, scene.running("b", "next")) if slots_after_s else scene.run(30))
-    assert cut.urgency == Urgency.RESCUE and cut.priority.due_in_s > 3 * 10
+    assert cut.urgency == Urgency.RESCUE and cut.priority.due_in_s > 2 * 10 + 5
 
 
 def test_a_job_is_not_started_on_slots_that_have_aged_since_it_claimed_them():

@@ -8,7 +8,7 @@ from tests.support.scheduling import Bench, ended, site
 from towline.protocol.base import Incarnation
 from towline.protocol.deployment import Timing
 from towline.protocol.orders import Profile
-from towline.scheduler import costs, events
+from towline.scheduler import events
 from towline.scheduler.instructions import CutJob, PlaceJob, StopJob
 
 MEMBERS, GAP_S = "abcdefgh", 20
@@ -181,15 +181,6 @@ def test_a_site_says_when_its_jobs_stand_still_for_want_of_new_pilots():
     ensemble.run(600)
     said = ensemble.scheduler.bottleneck(ensemble.now_s, "a")
     assert said.startswith("jobs that leave it wait for new slots for 7% of their time, and it has 7 of the 8 nodes")
-
-
-def test_each_of_many_members_leaves_more_time_for_its_last_cut():
-    ensemble = Ensemble()
-    ensemble.run(200)
-    job, timing = ensemble.scheduler.state.jobs["a"], Timing()
-    store_s, few_s = costs.store_s(job, job.gang.sites), costs.margin_s(job, job.gang.sites, timing)
-    job.user.slots = 300
-    assert 0.9 * store_s < costs.margin_s(job, job.gang.sites, timing) - few_s < 1.5 * store_s
 
 
 def test_members_take_turns_on_nodes_of_half_the_speed_if_no_others_are_free():

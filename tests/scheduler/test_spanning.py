@@ -53,8 +53,8 @@ def test_a_job_that_proves_slower_than_it_accepts_gives_up_its_slots_and_says_wh
     assert not bench.tell(profiled(exchanges_per_s=50, computing_share=0.6))
     (cut,) = bench.tell(profiled(exchanges_per_s=50, computing_share=0.3))
     assert isinstance(cut, CutJob) and cut.stay_parked  # it keeps the steps that its user may have seen
-    assert only(StopJob, bench.tell(events.CutStored(job="1", cut=1, sites=["a", "b"])))
-    bench.tell(events.CutCommitted(job="1", cut=1, sites=["a", "b"]))
+    assert not only(StopJob, bench.tell(events.CutStored(job="1", cut=1, sites=["a", "b"])))
+    assert only(StopJob, bench.tell(events.CutCommitted(job="1", cut=1, sites=["a", "b"])))
     assert not only(PlaceJob, bench.tell(events.JobVacated(job="1")) + bench.wait(3600))
     assert "3.33 times as long, and its max_slowdown is 2" in bench.scheduler.reason("1")
 

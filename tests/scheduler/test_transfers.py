@@ -103,7 +103,9 @@ def test_a_notice_replaces_a_periodic_cut_and_its_answer_is_not_taken_for_the_pa
     assert (parked.stay_parked, parked.urgency) == (True, Urgency.RESCUE) and parked.request != periodic.request
     if older_is_answered:
         assert not only(StopJob, bench.tell(events.CutStored(job="1", cut=1, sites=["a"], request=periodic.request)))
-    assert only(StopJob, bench.tell(events.CutStored(job="1", cut=2, sites=["a"], request=parked.request)))
+        assert not only(StopJob, bench.tell(events.CutCommitted(job="1", cut=1, sites=["a", "b"])))
+    assert not only(StopJob, bench.tell(events.CutStored(job="1", cut=2, sites=["a"], request=parked.request)))
+    assert only(StopJob, bench.tell(events.CutCommitted(job="1", cut=2, sites=["a", "b"])))
 
 
 def test_a_cut_outlives_its_failed_copy_and_an_outage_of_its_site():

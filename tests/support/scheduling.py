@@ -80,13 +80,14 @@ class Bench:
         return self.wait(0)
 
     def wait(self, seconds, answer=lambda order: None):
-        """Returns what was asked for meanwhile. `answer` may return an event for each instruction."""
+        """Returns what was asked for meanwhile. `answer` may return an event, or a list, for each instruction."""
         first, until_s = len(self.orders), self.now_s + seconds
         while True:
             orders = self.scheduler.decide(self.now_s)
             self.orders += orders
-            for event in filter(None, map(answer, orders)):
-                self.scheduler.tell(self.now_s, event)
+            for news in filter(None, map(answer, orders)):
+                for event in news if isinstance(news, list) else [news]:
+                    self.scheduler.tell(self.now_s, event)
             wake_s = self.scheduler.wake_at_s
             if wake_s is None or wake_s > until_s:
                 self.now_s = until_s

@@ -76,6 +76,7 @@ class Intervals:
     probe_gap_s = _leases(per=4)
     steering_gap_s = _leases(per=4, most_s=1.0)  # between two reports of a site's transfers
     copy_retry_s = _leases(per=8)
+    stuck_copy_s = _leases(per=4)  # then a copy whose retry has failed too is taken off the scheduler's books
     cut_room_wait_s = _leases(per=4)  # how long a cut's copy keeps away from a site that is too full for it
     collection_rest_s = _leases(per=2)
     doubt_audit_s = _patiences(per=2)  # until an audit that has left a doubt is repeated
@@ -143,6 +144,10 @@ class Intervals:
     def slow_start_s(self) -> float:
         """Set-up lines and a cold shared file system make a pilot's start slow."""
         return 4 * max(self.patience_s, self.lease_s)
+
+    def stuck_cut_wait_s(self, work_s: float) -> float:
+        """How long a stopped job waits for a cut that cannot be copied, and that holds so much uncounted work."""
+        return max(work_s, self.lease_s)
 
     def assert_order(self) -> None:
         """It holds for any `lease_s` and `patience_s`, so a failure is a mistake in the numbers above."""

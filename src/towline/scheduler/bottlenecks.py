@@ -3,7 +3,7 @@
 import math
 from collections import Counter
 
-from towline.scheduler import costs
+from towline.scheduler import costs, stuck_cuts
 from towline.scheduler.estimates import Bandwidth
 from towline.scheduler.legs import is_inside_leg
 from towline.scheduler.sites import Site
@@ -19,8 +19,11 @@ NEARLY_FULL = 0.1
 def review(state: State) -> None:
     """Keeps moving averages of how many of each site's jobs run, and how many stand still for its uplink or slots."""
     kept = math.exp(-state.tick_s / state.timing.bottleneck_memory_s)
-    uncounted = (job for job in state.jobs.values() if job.phase != "running" and job.cuts.stored)
-    stopped = [job.cuts.stored[-1] for job in uncounted if state.can_count(job)]  # the others wait for no link
+    uncounted = (
+        job for job in state.jobs.values() if job.cuts.stored and (job.phase != "running" or job in state.parked)
+    )
+    uncounted = (job for job in uncounted if state.can_count(job) and not stuck_cuts.is_stuck(job))
+    stopped = [job.cuts.stored[-1] for job in uncounted]  # the others wait for no link
     seekers = (job for user in state.users.values() for job in user.seekers)
     homeless = Counter(job.stay.site for job in seekers if job.needs_only_slots)
     for site in state.sites.values():
@@ -28,7 +31,7 @@ def review(state: State) -> None:
         site.awaited_slots_s = kept * site.awaited_slots_s + state.tick_s * homeless[site] * site.open
         waiting = sum(site in cut.sites for cut in stopped) if site.gives_cuts else 0
         site.jobs_awaiting_uplink = kept * site.jobs_awaiting_uplink + waiting
-        site.jobs_seen = kept * site.jobs_seen + waiting + len(site.jobs)
+        site.jobs_seen = kept * site.jobs_seen + waiting + sum(job not in state.parked for job in site.jobs)
 
 
 def at(state: State, site: Site) -> list[str]:

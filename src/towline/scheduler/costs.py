@@ -2,7 +2,6 @@
 
 import itertools
 import math
-from statistics import NormalDist
 
 from towline.protocol.deployment import Timing
 from towline.protocol.orders import Profile
@@ -20,10 +19,8 @@ STORING_SLOWS_BY = 0.1  # hashing and sending an image takes cores from the rank
 LATENCY_S = 0.25  # the fixed time of a store or a copy, however small
 PASSES_PER_MOVE = 3  # of the storage: the write, the copy and the restore
 SPARE_LIFE = 0.01  # this share of a pilot's life is set aside for a change of leader
-SPARE_NOTICE = 0.15  # and this share of a notice
-LEAST_SPARE_S = 5.0  # or so long, unless pilots live for only a few minutes
-STORE_SIGMA = 0.35  # of the logarithm of the time that like cuts take, as measured on separate machines
-CHANCE_OF_SLOWER = 0.25  # that one of an ensemble's writes takes longer than planned, and uses the spare time
+LEAST_SPARE_S = 5.0  # or so long, under a notice and unless pilots live for only a few minutes
+SLOW_STORE = 2  # a cut is given so many times what it is expected to take
 # Of a pilot. The first guess is far higher, and for a whole ensemble it would fill the storage with cuts.
 USUAL_CRASHES_PER_S = 1 / (30 * 86400)
 LONGEST_INTERVAL_S = 3600.0
@@ -142,19 +139,13 @@ def late_after_s(job: Job, timing: Timing) -> float:
     return LATE_AFTER_MOVES * usual_move_s(job) + timing.patience_s
 
 
-def _slow_store_s(job: Job, sites: dict[Site, int]) -> float:
-    """One member that misses its kill delays all. So each allows for the slowest write among as many as run."""
-    members = max(job.user.slots / job.slots, 1.0)
-    deviations = NormalDist().inv_cdf(1 - CHANCE_OF_SLOWER / members)
-    return max(2.0, math.exp(STORE_SIGMA * deviations)) * store_s(job, sites)
-
-
 def usual_margin_s(job: Job, gang: Gang, timing: Timing) -> float:
+    """As `margin_s`, for its present gang. That goes by what its first cut took on these nodes, if that is longer."""
     if job.measured.margin_s is None:
-        job.measured.margin_s = margin_s(job, gang.sites, timing)
+        margin = margin_s(job, gang.sites, timing)
         if job.is_warned:
-            spare_s = max(SPARE_NOTICE * max(site.config.notice_s for site in gang.sites), LEAST_SPARE_S)
-            job.measured.margin_s = max(_slow_store_s(job, gang.sites), LEAST_SPARE_S) + spare_s
+            margin = max(SLOW_STORE * store_s(job, gang.sites), LEAST_SPARE_S) + LEAST_SPARE_S
+        job.measured.margin_s = max(margin, SLOW_STORE * job.stay.first_cut_took_s)
     return job.measured.margin_s
 
 
@@ -162,7 +153,7 @@ def margin_s(job: Job, sites: dict[Site, int], timing: Timing) -> float:
     """How long before a deadline the last cut must begin. It allows for a slow store and a change of leader."""
     life_s = min(site.life_s for site in sites)
     spare_s = max(SPARE_LIFE * life_s, min(LEAST_SPARE_S, 2 * SPARE_LIFE * life_s))
-    return min(_slow_store_s(job, sites) + min(timing.departure_margin_s, spare_s), 0.4 * life_s)
+    return min(SLOW_STORE * store_s(job, sites) + min(timing.departure_margin_s, spare_s), 0.4 * life_s)
 
 
 def least_life_s(job: Job, site: Site, timing: Timing, wants_fresh: bool = True) -> float:

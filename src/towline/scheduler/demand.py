@@ -5,7 +5,7 @@ import math
 from collections import Counter
 from dataclasses import dataclass, field
 
-from towline.scheduler import aiming, costs, queue, uncounted
+from towline.scheduler import aiming, costs, queue, stuck_cuts, uncounted
 from towline.scheduler.admission import with_room_to_pack
 from towline.scheduler.fit import Room
 from towline.scheduler.jobs import Job
@@ -71,7 +71,7 @@ class Demand:
 
         leaving = [job for job in {**state.placed, **state.claiming} if self._count_placed(job)]
         users = [queue.queue_of(user, state.now_s) for user in state.users.values() if user.seekers]
-        waiting = [job for turn in itertools.zip_longest(*users) for job in turn if job]
+        waiting = [job for turn in itertools.zip_longest(*users) for job in turn if job and not self._waits_long(job)]
         for job in sorted(waiting, key=lambda job: job.wait.reserved_s is None):
             self._find_home(job)
         for job in leaving:
@@ -82,6 +82,10 @@ class Demand:
         self._homeless.clear()
         for job, site in self._second_homes:
             self._find_second_home(job, site)
+
+    def _waits_long(self, job: Job) -> bool:
+        """Whether a pilot that was asked for now would stand idle until the job gives up a stuck copy."""
+        return stuck_cuts.is_stuck(job) and stuck_cuts.waits_until_s(self._state, job) > self._soon_s
 
     def _count_placed(self, job: Job) -> bool:
         """Returns whether the job may soon need slots elsewhere."""

@@ -4,7 +4,6 @@ A job runs on while too few sites can store. Otherwise its ranks stay parked unt
 then. If the cut's copy is given up, they go on where they are, and the move is tried again later.
 """
 
-from towline.scheduler.instructions import UnparkJob
 from towline.scheduler.jobs import Job
 from towline.scheduler.state import State
 
@@ -26,21 +25,3 @@ def awaits_link(job: Job) -> bool:
     assert job.gang
     is_ahead = (is_draining(other) and other.cuts.last for other in job.gang.main_site.jobs)
     return is_draining(job) and any(is_ahead)
-
-
-def unpark_stuck_jobs(state: State) -> list[Job]:
-    """Each then runs for twice as long as it has stood still, so that tries which keep failing leave it most time."""
-    unparked = []
-    for job, cut in list(state.parked.items()):
-        if job.phase != "running":
-            del state.parked[job]
-        elif not (job.departure and job.cuts.last is cut):
-            del state.parked[job]
-            job.cuts.no_drain_before_s = state.now_s + 2 * (state.now_s - cut.asked_s)
-            if is_draining(job):
-                state.call_off_departure(job)
-            state.instructions.append(UnparkJob(job=job.id))
-            state.set_pace(job)
-            unparked.append(job)
-        cut.stops_once_counted = job in state.parked
-    return unparked

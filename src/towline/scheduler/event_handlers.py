@@ -79,7 +79,7 @@ class EventHandlers:
     def _enter_for_site(self, site: Site, event: events.Event) -> None:
         match event:
             case events.PilotChanged():
-                self._pilot_changed(site, event.news, predates_edit=event.predates_edit)
+                self._pilot_changed(site, event)
                 if event.charged_slot_s is not None:
                     excess_slot_s = self._state.released.get(event.news.id, 0.0) - event.charged_slot_s
                     site.spent_slot_s -= excess_slot_s
@@ -190,6 +190,8 @@ class EventHandlers:
                 self._transfers.stored(job, event)
             case events.CutFound():
                 self._transfers.found(job, event)
+            case events.CopyStuck():
+                self._transfers.copies.note_stuck(job, event)
             case events.CopyFailed():
                 self._transfers.copy_failed(job, event.cut)
             case events.CutCommitted():
@@ -262,6 +264,7 @@ class EventHandlers:
         state.drop_claim(job)
         state.hold(job, gang)
         state.occupy(job, gang)
+        state.next_departure_s = state.now_s
         if event.lent_ago_s is not None:
             job.wait.backfilled, job.stay.lent_at_s = True, state.now_s - event.lent_ago_s
         if not parts or len(parts) < len(event.shares):
@@ -332,8 +335,8 @@ class EventHandlers:
                 del state.users[job.user.name]
             state.changed = state.has_slots_to_refill = True
 
-    def _pilot_changed(self, site: Site, news: PilotNews, *, predates_edit: bool) -> None:
-        state = self._state
+    def _pilot_changed(self, site: Site, event: events.PilotChanged) -> None:
+        state, news = self._state, event.news
         if news.most_nodes and news.most_nodes < site.config.max_nodes_per_pilot:
             site.narrow_pilots(news.most_nodes)
         if news.least_nodes and news.least_nodes <= min(site.config.max_nodes_per_pilot, site.stated_node_limit):
@@ -353,7 +356,7 @@ class EventHandlers:
             self._pilot_ended(pilot, news)
         elif news.state == "running" and news.nodes:
             if not pilot.nodes:
-                self._pilot_started(pilot, news, predates_edit)
+                self._pilot_started(pilot, news, event.predates_edit)
                 pilot.cannot_fence = cannot_fence(news.nodes)
                 sick.mark_nodes(state, pilot)
                 if why := sick.why_useless(pilot):  # so a site that has no other nodes is asked less and less often
@@ -364,16 +367,15 @@ class EventHandlers:
                 if was_queued and site.node_limit:
                     self._check_node_limit(pilot)
             lost_nodes.note(state, pilot, news)
-            if news.ends_in_s is not None:
-                pilot.deadline_s = min(pilot.deadline_s, state.now_s + news.ends_in_s)
+            warned_s = state.now_s - event.warned_ago_s if news.warned else math.inf
+            guessed_s = warned_s + site.config.notice_s if pilot.deadline_s == math.inf else math.inf
+            state.set_end(pilot, guessed_s if news.ends_in_s is None else state.now_s + news.ends_in_s, warned_s)
             if news.silent_for_s is None:
                 pilot.silent_since_s = math.inf
                 state.silent.pop(pilot, None)
             else:
                 pilot.silent_since_s, state.silent[pilot] = state.now_s - news.silent_for_s, None
                 pilot.silent_nodes = {pilot.nodes[index] for index in news.silent_nodes} if news.silent_nodes else None
-            if news.warned and not pilot.warned:
-                self._pilot_warned(pilot)
 
     def _retire_if_unfenced(self, pilot: Pilot) -> bool:
         """Its site is asked again after ever longer waits, since other nodes there may differ, or be mended."""
@@ -470,23 +472,6 @@ class EventHandlers:
             if job.misfit and not (job.spec.ran_on or job.stay.placed_s > -math.inf):
                 state.instructions.append(RefuseJob(job=job.id, reason=job.misfit))
                 self.enter(events.JobEnded(job=job.id))
-
-    def _pilot_warned(self, pilot: Pilot) -> None:
-        state = self._state
-        pilot.warned = pilot.retiring = True
-        if pilot.deadline_s == math.inf:
-            pilot.deadline_s = state.now_s + pilot.site.config.notice_s
-        pilot.site.losses.count()
-        for gang, job in list(pilot.gangs.items()):
-            if gang is not job.gang:
-                state.drop_claim(job)
-            elif job.cuts.are_possible:
-                is_sole_reason = not job.departure or job.departure.is_for_pilots_end
-                state.depart(job, moves.why_warned(pilot))
-                if job.departure:
-                    job.departure.is_for_pilots_end, job.stay.must_leave_s = is_sole_reason, -math.inf
-                    job.measured.margin_s, state.next_departure_s = None, state.now_s
-                moves.retire_aged_pilots(state, job)
 
     def _refused(self, site: Site, reason: str) -> None:
         state = self._state

@@ -65,7 +65,7 @@ class JobFound(Record):
     job: JobId
     shares: list[Share]
     started: bool
-    age_s: float = 0.0  # since its newest checkpoint, or its start if that is later
+    age_s: float = 0.0  # since the cut of its newest checkpoint was taken, or its start if that is later
     lent_ago_s: float | None = None  # since it was placed, if that was `on_loan`
     is_being_saved: bool = False  # a cut for a move is under way
 
@@ -184,6 +184,7 @@ class CutFound(Record):
     sites: list[str]
     size_bytes: int = 0
     progress_s: float | None = None  # `Scheduler.cut_progress_s`, if that was stored
+    age_s: float = 0.0  # since it was taken
 
 
 class CutCommitted(Record):
@@ -193,6 +194,7 @@ class CutCommitted(Record):
     cut: int
     sites: list[str]
     progress_s: float | None = None  # an estimate, if the scheduler has not been told of the cut
+    age_s: float | None = None  # likewise: since it was taken
 
 
 class TransferProgressed(Record):
@@ -213,6 +215,14 @@ class StandbyFilled(Record):
 
     job: JobId
     site: str
+
+
+class CopyStuck(Record):
+    """No data of the copy arrives, though the stores go on trying. It holds until told with None, or a CopyCut."""
+
+    job: JobId
+    cut: int
+    waits_s: float | None  # for how much longer a restart would wait for it. CutFailed then ends the wait
 
 
 class CopyFailed(Record):
@@ -238,6 +248,7 @@ class PilotChanged(Record):
     site: str
     news: PilotNews
     predates_edit: bool = False  # it was requested under other settings, so newer pilots may have more memory
+    warned_ago_s: float = 0.0  # if it was given notice before this leader's term
     charged_slot_s: float | None = None  # of a pilot that has ended, which may have been long before this news
 
 
@@ -295,6 +306,7 @@ Event = (
     | CutCommitted
     | TransferProgressed
     | StandbyFilled
+    | CopyStuck
     | CopyFailed
     | CutFailed
     | PilotChanged

@@ -2,7 +2,7 @@
 
 import math
 
-from towline.scheduler import baselines, bottlenecks, costs, queue, reservations, sharing
+from towline.scheduler import baselines, bottlenecks, costs, queue, reservations, sharing, stuck_cuts
 from towline.scheduler.fit import Room
 from towline.scheduler.jobs import Gang, Job
 from towline.scheduler.moves import stranded_at_s, why_to_leave
@@ -12,6 +12,7 @@ from towline.scheduler.sick import why_useless
 from towline.scheduler.sites import Pilot, Site
 from towline.scheduler.spanning import holders, least_slowdown, limits, must_span
 from towline.scheduler.state import State
+from towline.scheduler.transfers.departures import runs_on
 from towline.scheduler.wording import duration
 
 FAR_BACK = "The queue is so long that its start is estimated only once it is near the front."
@@ -116,6 +117,10 @@ def _why_waiting(state: State, job: Job) -> list[str]:
         return [*lines, f"Slots are set aside for it at {', '.join(site.name for site in job.claim.gang.sites)}."]
     if job.blocked or job.misfit:
         return lines
+    if stuck_cuts.is_waiting(state, job):
+        wait = duration(max(stuck_cuts.waits_until_s(state, job) - state.now_s, 0.0))
+        redone = duration(job.cuts.stored_s - job.cuts.saved_s)
+        return [*lines, f"It holds no slots, and waits {wait} more for its cut. Then it repeats {redone} of work."]
     lines.append(f"It needs {job.slots} slots at once" + (", more than any one site has." if must_span(job) else "."))
     room = Room(state, job)
     lines += [_site_line(state, job, site, room) for site in job.per_node]
@@ -194,7 +199,10 @@ def _why_running(state: State, job: Job) -> list[str]:
         for pilot in gang.pilots
         if pilot in state.silent and gang.is_silent_on(pilot)
     ]
-    if job.departure:
+    if job.departure and runs_on(state, job):
+        last = duration(job.stay.must_leave_s - now_s)
+        lines.append(f"It runs on until it has other slots, or for {last}, and is moved because {job.departure.why}.")
+    elif job.departure:
         lines.append(f"It is being checkpointed and moved because {job.departure.why}.")
     elif (why := why_to_leave(gang)) and (job.cuts.are_possible or job.spec.uncut_s is not None):
         lines.append(f"It will move as soon as a new checkpoint can count, because {why}.")
@@ -283,7 +291,8 @@ def _use_of(state: State, pilot: Pilot) -> str:
     if pilot.gangs:
         jobs = list(dict.fromkeys(job.id for job in pilot.gangs.values()))
         listed = ", ".join(jobs[:5]) + (f" and {len(jobs) - 5} more" if len(jobs) > 5 else "")
-        return f"runs job{'s' * (len(jobs) > 1)} {listed}"
+        verb = "runs" if any(gang is job.gang for gang, job in pilot.gangs.items()) else "is set aside for"
+        return f"{verb} job{'s' * (len(jobs) > 1)} {listed}"
     if not site.reachable:
         return "idle: its site is out of reach"
     if pilot.sick_slots == pilot.slots:

@@ -2,8 +2,9 @@
 
 No promise rests on the scheduler: whoever drives it stores epochs, waits out leases and commits checkpoints.
 
-A move is: CutJob(stay_parked), CutStored, StopJob, JobVacated, CutCommitted, PlaceJob. So a stored cut must still be
-copied and committed after its ranks are gone. The scheduler places no job while it waits for such a commit.
+A move is: CutJob(stay_parked), CutStored, CutCommitted, StopJob, JobVacated, PlaceJob. If the ranks cannot wait, they
+are stopped sooner, so a stored cut must still be copied and committed after they are gone. The scheduler places
+no job while it waits for such a commit.
 """
 
 from towline.protocol.base import JobId, PilotId, Record
@@ -55,6 +56,7 @@ class CutJob(Record):
     stored or CopyCut asks for it. (With one storage site, it counts at once.)
 
     A parked cut may be asked for while a periodic one is being written. That one is abandoned, and needs no answer.
+    It may also be asked for while the ranks are parked behind a cut that has failed, and they then stay parked.
     """
 
     job: JobId

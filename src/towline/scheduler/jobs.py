@@ -20,6 +20,7 @@ Phase = Literal["waiting", "starting", "running", "stopping"]
 OVERESTIMATE = 3  # users ask for up to about this many times what a job takes
 OVERRUN = 0.03  # the share of its estimate by which a job may run longer
 LEGS_KEPT = 24
+PAUSE_SHARE, LEAST_PAUSE_S = 0.125, 0.25
 MUCH_UNCOPIED_S = 12 * 3600.0  # twice what periodic copies allow where the links can keep up
 
 
@@ -85,7 +86,7 @@ class Cut:
     sites: list[Site]  # where it is written
     asked_s: float
     parked: bool = False
-    stops_once_counted: bool = False  # until then the ranks run on, so that losing the storage loses no work
+    stops_once_counted: bool = False  # see `transfers/parked.py`
     builds_on_uncounted: bool = False  # it may name chunks that have one copy, which nobody has read back
     at_boundary: bool = False
     size_bytes: float = 0.0  # once it is stored
@@ -102,7 +103,8 @@ class Cut:
     due_s: float = math.inf  # of its write, and then of its copy
     is_queued: bool = False  # its copy waits for its turn, and so can still go anywhere
     counts_at_s: float = 0.0  # expected
-    is_for_safety: bool = False  # see `transfers/safety.py`
+    stuck_until_s: float | None = None  # as in `CopyStuck`. Its copy is then on no link
+    is_first: bool = False  # see `transfers/first_cuts.py`
     is_worth_waiting: bool = True  # its job waits for the cut's turn on a link, even if it has slots again
     was_interrupted: bool = False  # its copy was interrupted, so an unknown part of it has been sent
 
@@ -173,7 +175,10 @@ class Stay:
     site: Site | None = None  # None if it spans
     leave_at_s: float = math.inf  # from then on it may leave, ahead of a wall limit
     must_leave_s: float = -math.inf  # when its last cut has to begin. Until that is planned, it is at once
-    safety_cut_s: float = 0.0  # how long that of `transfers/safety.py` took
+    first_cut_at_s: float = math.inf  # when that of `transfers/first_cuts.py` is due
+    first_cut_by_s: float = math.inf  # under a notice: if it began later, the site would have no time for two
+    first_cut_took_s: float = 0.0
+    should_end: bool = False  # by its estimate, before its last cut would have to begin
     slots_due_to_others: int = 0  # that jobs will need which must leave before it
     lent_at_s: float = -math.inf  # when it was started in slots that another job had reserved, if by an earlier leader
     knew_components: bool = False  # when its ranks were shared out
@@ -226,12 +231,13 @@ class Cuts:
     last_cut_s: float = 0.0
     written_bytes: float = 0.0  # by all its cuts
     saved_bytes: float = 0.0  # of those, by the cuts up to its newest checkpoint
-    saved_cut_s: float = -math.inf  # when the cut of its newest checkpoint was asked for
+    saved_cut_s: float = -math.inf  # when the cut of its newest checkpoint was asked for, or its start if later
     interval_s: float = 0.0
     due_s: float = math.inf
     no_cut_before_s: float = -math.inf
     no_copy_before_s: float = -math.inf
     failures: int = 0  # in a row
+    failed_s: float = -math.inf  # the last of them
     tries_without_room: int = 0  # departures that were called off for it, since a cut last had room
     measured_after_s: list[float] = field(default_factory=list)  # `last_cut_s`, when the next was brought forward
     is_measuring: bool = False  # its next cut has been brought forward, to learn how fast the storage is
@@ -345,6 +351,15 @@ class Job:
     @property
     def is_warned(self) -> bool:
         return self.gang is not None and any(pilot.warned for pilot in self.gang.pilots)
+
+    @property
+    def may_cut_at_s(self) -> float:
+        """A pause after a failed cut takes only a share of the time that the pilots have left."""
+        cuts = self.cuts
+        if not (cuts.failures and self.gang):
+            return cuts.no_cut_before_s
+        longest_s = max(PAUSE_SHARE * (self.gang.deadline_s - cuts.failed_s), LEAST_PAUSE_S)
+        return min(cuts.no_cut_before_s, cuts.failed_s + longest_s)
 
     @property
     def needs_only_slots(self) -> bool:

@@ -2,11 +2,10 @@
 
 import math
 
-from towline.scheduler import baselines, costs, neighbours, uncounted
+from towline.scheduler import baselines, costs, neighbours, stuck_cuts, uncounted
 from towline.scheduler.events import Share
 from towline.scheduler.instructions import PlaceJob, PrepareJob
 from towline.scheduler.jobs import Claim, Job
-from towline.scheduler.placement import awaits_silent_site
 from towline.scheduler.spanning import must_span
 from towline.scheduler.state import State
 
@@ -22,9 +21,7 @@ def launch(state: State) -> list[Job]:
         is_closed = not all(site.open for site in claim.gang.sites) or any(p.retiring for p in claim.gang.pilots)
         if is_closed or _is_stale(state, job, claim):
             state.drop_claim(job)
-        elif (
-            not job.gang and cuts.held and not all(site.gives_cuts for site in cuts.held.sites) and _awaits(state, job)
-        ):
+        elif stuck_cuts.is_stuck(job) or (not job.gang and _is_at_silent_site(job) and _awaits(state, job)):
             state.drop_claim(job)  # others can use the slots meanwhile
         elif job.gang or claim.displaced or _awaits(state, job):
             if claim.shares is None and (cuts.stored or cuts.writing):
@@ -43,6 +40,10 @@ def _is_stale(state: State, job: Job, claim: Claim) -> bool:
     return left_s < min(costs.least_life_s(job, site, state.timing, wants_fresh=False) for site in claim.gang.sites) / 2
 
 
+def _is_at_silent_site(job: Job) -> bool:
+    return job.cuts.held is not None and not all(site.gives_cuts for site in job.cuts.held.sites)
+
+
 def _awaits(state: State, job: Job) -> bool:
     """Whether its newest cut is worth waiting for."""
     cuts = job.cuts
@@ -57,7 +58,7 @@ def _awaits(state: State, job: Job) -> bool:
     if not state.can_count(job):
         return not uncounted.is_worth_rerunning(state, job, job.claim.gang if job.claim else None)
     if not all(site.gives_cuts for site in cut.sites):
-        return awaits_silent_site(state, job)
+        return stuck_cuts.is_waiting(state, job)
     if state.now_s < cuts.no_copy_before_s:
         return state.now_s - job.wait.since_s < worth_s
     return cut.is_worth_waiting

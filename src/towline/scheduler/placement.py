@@ -8,7 +8,19 @@ import math
 from collections import Counter, deque
 from collections.abc import Iterable
 
-from towline.scheduler import aiming, costs, crowding, legs, paces, queue, reservations, sharing, turns, uncounted
+from towline.scheduler import (
+    aiming,
+    costs,
+    crowding,
+    legs,
+    paces,
+    queue,
+    reservations,
+    sharing,
+    stuck_cuts,
+    turns,
+    uncounted,
+)
 from towline.scheduler.fit import Room
 from towline.scheduler.jobs import Claim, Gang, Job, User
 from towline.scheduler.sites import Site
@@ -40,15 +52,6 @@ def spans_from_s(state: State, job: Job) -> float:
     waits_s = [site.waits.typical_s for site in job.per_node if site.queued]
     patience_s = min(2 * min(waits_s, default=math.inf), state.timing.patience_s)
     return job.wait.since_s + patience_s + 4 * costs.usual_move_s(job)
-
-
-def awaits_silent_site(state: State, job: Job) -> bool:
-    """Whether a stopped job's cut is at a silent site, and the job has not yet waited for as long as it is worth."""
-    held = job.cuts.held
-    silent_since_s = [site.gave_cuts_until_s for site in held.sites if not site.gives_cuts] if held else []
-    if not (held and silent_since_s and job.phase != "running"):
-        return False
-    return state.now_s - min(job.wait.since_s, *silent_since_s) < held.progress_s - job.cuts.saved_s
 
 
 def is_slow_to_leave(state: State, job: Job) -> bool:
@@ -176,7 +179,7 @@ class Placement:
         can_run_on = job.phase == "running" and now_s < job.stay.must_leave_s and not job.cuts.writing
         if can_run_on and job.stay.slots_due_to_others and job.is_warned and not self._state.has_slots_to_spare(job):
             return False
-        if awaits_silent_site(self._state, job) or is_slow_to_leave(self._state, job):
+        if stuck_cuts.is_waiting(self._state, job) or is_slow_to_leave(self._state, job):
             return False
         is_queueing = held and held.is_worth_waiting and job.phase != "running"
         if held and is_queueing and (self._state.has_backlog or not held.sites[0].open or self._is_far_back(job)):

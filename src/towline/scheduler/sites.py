@@ -64,8 +64,8 @@ class Pilot:
     was_requested: bool = False  # by this leader
     is_probe: bool = False  # it asks a site that seems full for one node more
     is_held: bool = False  # as in `PilotNews`
-    deadline_s: float = math.inf
-    warned: bool = False
+    deadline_s: float = math.inf  # this and the next are set only by `State.set_end`
+    warned_s: float = math.inf  # when it was given notice
     silent_since_s: float = math.inf  # since when one of its proxies has been silent
     silent_nodes: set[Node] | None = None  # which, unless all are
     retiring: bool = False  # it takes no more jobs
@@ -74,6 +74,10 @@ class Pilot:
     was_used: bool = False
     idle_since_s: float = 0.0
     gangs: dict[Gang, Job] = field(default_factory=dict)  # running or claimed
+
+    @property
+    def warned(self) -> bool:
+        return self.warned_s < math.inf
 
     @property
     def charged_slots(self) -> int:

@@ -49,6 +49,7 @@ class State:
         self.departing: dict[Job, None] = {}
         self.cutting: dict[Job, None] = {}
         self.parked: dict[Job, Cut] = {}  # to be stopped once that cut counts
+        self.near_end: dict[Job, None] = {}  # their first cuts have come due
         self.to_measure: list[Job] = []  # see `fits_or_measure`
         self.uncopied: dict[Job, None] = {}  # stopped, with a cut whose copy has not begun
         self.slowed: dict[Job, str] = {}  # as in `JobSlowed`
@@ -77,6 +78,20 @@ class State:
             if site.running:
                 site.losses.expose(elapsed_s, len(site.running))
                 site.surprises.expose(elapsed_s, site.job_pilots)
+
+    def set_end(self, pilot: Pilot, deadline_s: float, warned_s: float = math.inf) -> None:
+        """Neither ever moves later. Departures follow from these two, so a real change has them planned again."""
+        is_notice = warned_s < math.inf and not pilot.warned
+        is_sooner = deadline_s < pilot.deadline_s - self.timing.deadline_precision_s
+        pilot.deadline_s = min(pilot.deadline_s, deadline_s)
+        if is_notice:
+            pilot.warned_s, pilot.retiring = warned_s, True
+            pilot.site.losses.count()
+        for gang, job in list(pilot.gangs.items()) if is_notice or is_sooner else ():
+            if gang is job.gang:
+                job.measured.margin_s, self.next_departure_s = None, self.now_s
+            elif pilot.warned:
+                self.drop_claim(job)
 
     def has_blocked_request(self, site: Site) -> bool:
         """Whether a request has waited its turn there, and is held only by our own node limit."""
@@ -210,6 +225,7 @@ class State:
         job.wait.displaced_why, job.wait.slots_due_s, job.wait.overdue_at_s = None, 0.0, math.inf
         job.wait.asked_at.clear()
         job.stay.lent_at_s = job.stay.must_leave_s = -math.inf
+        job.stay.first_cut_at_s, job.stay.first_cut_took_s = math.inf, 0.0
         job.wait.home, job.stay.site = None, gang.main_site if len(gang.sites) == 1 else None
         for site in gang.sites:
             site.jobs[job] = None

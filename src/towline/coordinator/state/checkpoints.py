@@ -7,13 +7,14 @@ A cut may name chunks of earlier ones. So once one is stuck or lost, later cuts 
 Only if such a cut meets the same fate is the job restarted.
 
 A job that still runs does not wait for a cut that is partly on an absent server: it is cut again. One that has stopped
-waits for a cut that is out of reach for `patience_s`, or for as long as the work in it took if that is longer.
+waits for a cut that is out of reach for as long as the work in it took, and at least a lease. A cut that a user waits
+for gets at least `patience_s`.
 
 A candidate whose copy is stuck or called off is kept, since it may be asked for again. It goes when a newer one is
 stored.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from math import inf
 
 from towline.coordinator.state.context import Context, Transition
@@ -41,6 +42,8 @@ class _Progress:
     asked_s: float = -inf  # when the scheduler last asked for its copy
     place: Place | None = None  # of its copy, if the scheduler has given it one
     copying: Copying | None = None
+    is_told_stuck: bool = False
+    holders: list[tuple[str, int]] = field(default_factory=list)  # as in `CutStored`
 
 
 @dataclass(frozen=True)
@@ -101,7 +104,7 @@ class Checkpoints:
             if candidate.cut == order.cut:
                 progress = self._progress_of(job, candidate)
                 progress.announced, progress.overdue, progress.asked_s = True, False, self._context.now_s
-                progress.place = new_place(self._context, order.urgency, order.priority)
+                progress.place, progress.is_told_stuck = new_place(self._context, order.urgency, order.priority), False
                 return self._aim(job, candidate, order.copy_to or candidate.sources, order.urgency)
         self._context.tell(news.CutFailed(job=job.id, cut=order.cut))
 
@@ -111,7 +114,9 @@ class Checkpoints:
             if candidate.cut == cut and not (progress.copying and progress.copying.durable):
                 if progress.copying:
                     self._replication.end(progress.copying)
-                progress.copying = None
+                progress.copying, progress.is_told_stuck = None, False
+                if candidate.stuck_since_at:
+                    self._context.apply(job, events.CopyStuck(cut, None))
                 self._aim(job, candidate, [], candidate.urgency)
 
     def announce_found(self, job: Job, candidate: Candidate) -> None:
@@ -120,6 +125,7 @@ class Checkpoints:
             self._progress_of(job, candidate).announced = True
             found = news.CutFound(job=job.id, cut=candidate.cut, sites=candidate.sources)
             found.size_bytes, found.progress_s = candidate.size_bytes, candidate.progress_s
+            found.age_s = max(0.0, self._context.unix_s - candidate.taken_at)
             self._context.tell(found)
 
     def _aim(self, job: Job, candidate: Candidate, copy_to: list[str], urgency: Urgency) -> None:
@@ -153,7 +159,7 @@ class Checkpoints:
             self.announce_found(job, candidate)
             return self._finish_inherited_rescue(job, report)
         progress = self._progress_of(job, candidate)
-        progress.announced = True
+        progress.announced, progress.holders = True, report.holders
         if active and active.placed_cut and active.placed_cut[0] == report.cut:
             progress.place = active.placed_cut[1]
         context.tell(
@@ -199,14 +205,9 @@ class Checkpoints:
             context.apply(job, events.StopWanted(Displaced("its pilot was about to end")))
 
     def _finish_inherited_rescue(self, job: Job, report: CutStored) -> None:
-        """This leader's scheduler would cut the job again, too late and just when others need the storage."""
-        context, active = self._context, self._incarnations.active.get(job.id)
-        if not (active and job.is_live and active.inherited_rescue == report.cut == active.incarnation.asked_cut):
-            return
-        soon_at = context.unix_s + context.timing.lease_s + 2 * report.store_s
-        pilots = filter(None, map(context.tables.pilots.get, active.incarnation.pilots))
-        if not job.is_terminating and any((pilot.deadline_at or inf) <= soon_at for pilot in pilots):
-            context.apply(job, events.StopWanted(Displaced("its pilot was about to end")))
+        active = self._incarnations.active.get(job.id)
+        if active and job.is_live and active.inherited_rescue == report.cut == active.incarnation.asked_cut:
+            self._incarnations.stop_if_end_is_near(job, within_s=2 * report.store_s)
 
     def _adopt(self, job: Job, cut: int, stored_at: list[str]) -> None:
         """It answers the scheduler's request only if that was for this very cut, with the ranks left parked."""
@@ -261,14 +262,17 @@ class Checkpoints:
                 continue
             if copying.lost or copying.trouble:
                 context.apply(job, events.CutTroubled(candidate.cut))
+            if not (copying.durable or copying.lost):
+                self._follow_standstill(job, candidate, copying)
             if copying.durable:
                 self._count(job, candidate, copying)
             elif copying.lost:
                 context.apply(job, events.CutDestroyed(candidate.cut, copying.lost))
-            elif progress.announced and job.is_live and not candidate.whole and self._lacks_a_server(copying):
+            elif progress.announced and job.is_live and (why := self._why_to_cut_again(job, candidate, copying)):
                 progress.announced = False  # its copy goes on, in case the ranks are lost and the server comes back
+                context.apply(job, events.CutTroubled(candidate.cut))
                 context.tell(news.CutFailed(job=job.id, cut=candidate.cut))
-                context.narrate(job, "not counted", f"a cut is to be taken again: {copying.trouble}")
+                context.narrate(job, "not counted", f"a cut is to be taken again: {why}")
             elif not job.holds_slots and self._incarnations.has_just_returned(candidate.sources):
                 progress.overdue = False
             elif not progress.overdue and self._is_overdue(job, candidate, copying):
@@ -283,10 +287,40 @@ class Checkpoints:
                 context.apply(job, events.CutStranded(candidate.cut))
                 return
 
+    def _follow_standstill(self, job: Job, candidate: Candidate, copying: Copying) -> None:
+        """Stores since when the copy is stuck, and tells the scheduler. A long retry changes neither."""
+        context, progress = self._context, self._progress_of(job, candidate)
+        stuck_s = max(copying.stuck.elapsed_s, context.now_s - copying.stuck_since_s)
+        is_stuck = stuck_s > context.timing.stuck_copy_s
+        since_at = context.unix_s - stuck_s if is_stuck else None
+        if abs((since_at or 0.0) - (candidate.stuck_since_at or 0.0)) > context.timing.lease_s:
+            context.apply(job, events.CopyStuck(candidate.cut, since_at))
+        if progress.announced and is_stuck != progress.is_told_stuck:
+            progress.is_told_stuck = is_stuck
+            waits_s = max(self._longest_wait_s(job, candidate) - stuck_s, 0.0) if is_stuck else None
+            context.tell(news.CopyStuck(job=job.id, cut=candidate.cut, waits_s=waits_s))
+
+    def _longest_wait_s(self, job: Job, candidate: Candidate) -> float:
+        """Of a restart for a stuck cut."""
+        timing, incarnation = self._context.timing, job.incarnation
+        is_for_user = job.wanted_cut or (incarnation and candidate.cut == incarnation.event_cut)
+        return max(timing.stuck_cut_wait_s(_work_s(job, candidate)), timing.patience_s if is_for_user else 0.0)
+
     def _is_best_hope(self, job: Job, candidate: Candidate) -> bool:
         """An older cut is hurried only if the newer ones are in trouble."""
         newer = (self._progress_of(job, each).copying for each in job.candidates if each.cut > candidate.cut)
         return all(copying and copying.trouble for copying in newer)
+
+    def _why_to_cut_again(self, job: Job, candidate: Candidate, copying: Copying) -> str | None:
+        """A holder that was absent before the cut was taken may only be out of this leader's reach."""
+        replication, now_s = self._replication, self._context.now_s
+        taken_s = now_s - (self._context.unix_s - candidate.taken_at)
+        for site, index in self._progress_of(job, candidate).holders:
+            storage = replication.storage.get(site)
+            has_left = storage and storage.server_left_s > taken_s and index not in storage.usage.disks
+            if has_left and not replication.is_whole_in_reach(copying):
+                return f"store {index} at {site}, which holds a part of it, is out of reach"
+        return str(copying.trouble) if not candidate.whole and self._lacks_a_server(copying) else None
 
     def _lacks_a_server(self, copying: Copying) -> bool:
         """Whether the cut is stuck since a part of it is on an absent server, at a site whose others answer."""
@@ -307,8 +341,9 @@ class Checkpoints:
                 and not self._replication.is_stranded(copying)
             ):
                 stuck_s /= 2  # wait twice as long: calling the copy off would hide whether it is stranded
-        elif not job.is_terminating and stuck_s <= _work_s(job, candidate):
-            return False
+        elif not job.is_terminating:  # a new leader gives the stores a lease, since they may be starting along with it
+            has_tried = stuck_s > self._context.timing.lease_s
+            return has_tried and max(stuck_s, now_s - copying.stuck_since_s) > self._longest_wait_s(job, candidate)
         return stuck_s > self._context.timing.patience_s
 
     def _count(self, job: Job, candidate: Candidate, copying: Copying) -> None:
@@ -318,6 +353,7 @@ class Checkpoints:
         if job.incarnation and not self._progress_of(job, candidate).announced:
             guess_s = job.progress_s + _work_s(job, candidate) / job.incarnation.slowdown
             committed.progress_s = candidate.progress_s or guess_s
+            committed.age_s = max(0.0, context.unix_s - candidate.taken_at)
         context.tell(committed)
         progress_s = context.scheduler.progress_s(job.id)  # 0 for a job that is ending, which the scheduler forgets
         context.apply(job, events.CutCounted(candidate.cut, sites, progress_s, context.deployment.copies == 1))

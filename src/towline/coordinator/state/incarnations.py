@@ -93,11 +93,11 @@ class Incarnations:
         active = self._activate(job, incarnation)
         if job.outcome is None:
             shares = [news.Share(node.pilot, node.node, node.ranks) for node in incarnation.nodes]
-            age_s = context.inherited_age_s(incarnation.unsaved_since_at or incarnation.placed_at)
+            age_s = context.inherited_age_s(incarnation.useful_until_at or incarnation.placed_at)
             found = news.JobFound(job=job.id, shares=shares, started=incarnation.started_at is not None, age_s=age_s)
             found.lent_ago_s = context.inherited_age_s(incarnation.placed_at) if incarnation.on_loan else None
             found.is_being_saved = incarnation.is_being_cut and incarnation.stay_parked
-            if found.is_being_saved and incarnation.urgency == Urgency.RESCUE:
+            if found.is_being_saved and _is_parked_to_leave(incarnation):
                 active.inherited_rescue = incarnation.asked_cut
             context.tell(found)
             self._blame.note_running(job)
@@ -105,8 +105,22 @@ class Incarnations:
             self._fence(active)
         elif job.epoch <= context.tables.meta.skipped_epochs:
             context.apply(job, events.StopWanted(stops.RecordsLost()))
-        elif not (job.held_by or job.is_terminating):
-            self.unpark(job)  # if it was parked for a move that an earlier leader's scheduler planned
+        elif not (job.held_by or job.is_terminating):  # it may be parked for a move that an earlier leader planned
+            is_saved = _is_parked_to_leave(incarnation) and incarnation.stored_cut == incarnation.asked_cut
+            if not (job.is_live and is_saved and self.stop_if_end_is_near(job)):
+                self.unpark(job)
+
+    def stop_if_end_is_near(self, job: Job, within_s: float = 0.0) -> bool:
+        """For ranks that an earlier leader has saved.
+
+        This leader's scheduler would cut them again, too late and just when others need the storage.
+        """
+        context = self._context
+        soon_at = context.unix_s + context.timing.lease_s + within_s
+        pilots = filter(None, map(context.tables.pilots.get, self.active[job.id].incarnation.pilots))
+        if job.is_terminating or all((pilot.deadline_at or inf) > soon_at for pilot in pilots):
+            return False
+        return context.apply(job, events.StopWanted(stops.Displaced("its pilot was about to end")))
 
     def tick(self) -> None:
         self.sick.review()
@@ -385,6 +399,11 @@ class Incarnations:
         spec = context.tables.specs[job.id]
         resized = shape_of(spec) if spec.cells and spec.cells.are_whole else None
         context.tell(news.JobVacated(job=job.id, lacking_site=incarnation.lacking_site, resized=resized))
+
+
+def _is_parked_to_leave(incarnation: IncarnationRecord) -> bool:
+    """A cut that a user has asked for names no sites."""
+    return incarnation.stay_parked and (incarnation.urgency == Urgency.RESCUE or bool(incarnation.copy_to))
 
 
 def span_of(incarnation: IncarnationRecord, end_at: float | None) -> RunSpan:

@@ -146,6 +146,7 @@ class Candidate(Record):
     pause_s: float = 0.0
     progress_s: float | None = None  # the scheduler's estimate of the run time that it holds
     calls: list[bytes] = []  # as in `ScriptState`
+    stuck_since_at: float | None = None  # of its copy, so that a new leader does not begin the wait afresh
 
 
 class Checkpoint(Record):

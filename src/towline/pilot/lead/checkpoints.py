@@ -211,8 +211,8 @@ class Checkpoints:
         return None
 
     async def _take_unless_overtaken(self, order: TakeCut) -> None:
-        """A move may be racing its pilot's end, so it does not wait for a periodic cut to be written."""
-        if order.stay_parked:
+        """A move may be racing its pilot's end, so it does not wait for a cut that is in no such race."""
+        if order.stay_parked or order.urgency == Urgency.RESCUE:
             await self._take(order)
             return
 
@@ -260,8 +260,17 @@ class Checkpoints:
             return self._refuse(order, error)
         if order.stay_parked:
             await self._changes.until(lambda: self._unparked >= order.cut or self._waiting())
+            if self._is_taken_again(order):
+                return None  # the next capture ends this one
             await self._events.deliver(stored.root)
         await self._cutter.end()
+
+    def _is_taken_again(self, order: TakeCut) -> bool:
+        """Whether the next order is for the ranks as they stand, which should change as few chunks as they can."""
+        following = self._waiting()
+        if not following or self._unparked >= order.cut or self._is_cutting_between_steps or self._events.are_due:
+            return False
+        return following.stay_parked and not (following.head_start_s or self._awaits_boundary())
 
     async def _copy_ahead(self, order: TakeCut) -> None:
         """Sends a first cut to the second site while the ranks run on, which brings the connections up to speed.

@@ -39,6 +39,10 @@ class UserEvents:
         self._step = step
         self._tell()
 
+    @property
+    def are_due(self) -> bool:
+        return bool(self._due)
+
     async def deliver(self, checkpoint: Digest | None) -> None:
         """The processes are parked as they are in that checkpoint. None: the job is at its start."""
         if self._due:

@@ -109,6 +109,16 @@ class Copies:
                 priority = order.of_copy(state, job, cut)
                 state.instructions.append(Reorder(job=job.id, cut=number, urgency=_told(cut), priority=priority))
 
+    def note_stuck(self, job: Job, event: events.CopyStuck) -> None:
+        state = self._state
+        for cut in [cut for cut in job.cuts.copying if cut.number == event.cut]:
+            if event.waits_s is not None:
+                self._leave_links(cut)
+                cut.stuck_until_s, cut.was_interrupted = state.now_s + event.waits_s, True
+            elif cut.stuck_until_s is not None:
+                self.begin(job, cut, cut.copy_to, cut.urgency)
+            state.changed = True
+
     def _salvage(self) -> None:
         """Copies cuts out of storage that takes no more writes. It can still be read, so those cuts can still count."""
         state = self._state
@@ -119,6 +129,24 @@ class Copies:
                 if len(targets) >= state.copies:
                     self._copy_held(job, cut, targets, Urgency.MOVE)
 
+    def for_first_cut(self, job: Job) -> None:
+        """Copies a job's held cut if that stands for its first, unless a later one is about to replace it."""
+        state, cuts, cut = self._state, job.cuts, job.cuts.held
+        if not (cut and (cut.is_first or cut.asked_s >= job.stay.first_cut_at_s)) or cuts.writing:
+            return
+        if state.now_s >= cuts.no_copy_before_s and all(site.gives_cuts for site in cut.sites):
+            targets = routes.choose_targets(state, job, cut.sites, periodic=False)
+            if len(targets) >= state.copies:
+                cut.is_first = True
+                self._copy_held(job, cut, targets, Urgency.MOVE)
+
+    def hasten(self, job: Job) -> None:
+        """A periodic copy of a cut that stands for the job's first is ordered as that."""
+        for cut in job.cuts.copying[-1:]:
+            if cut.is_periodic and cut.asked_s >= job.stay.first_cut_at_s and len(cut.copy_to) > 1:
+                cut.is_first = True
+                self._order(job, cut, cut.copy_to, Urgency.MOVE)
+
     def avoid(self, site: Site) -> None:
         """Cancels the copies that need a failed site, since they would only hold up the site at their other end."""
         if not site.gives_cuts:
@@ -127,7 +155,7 @@ class Copies:
         for cut, job in list(self._under_way.items()):
             needs_it = any(
                 (site is link.target and is_poor_target) or (site is link.source and not site.gives_cuts)
-                for link in cut.links
+                for link in cut.links or routes.route(job, cut.sites, cut.copy_to)
             )
             if needs_it and cut in job.cuts.copying:
                 self.cancel(job, cut)
@@ -169,8 +197,6 @@ class Copies:
             return False
         if job.spec.checkpoint_every_s is not None:
             return True
-        if cut.is_for_safety and job.spec.max_uncopied_s is None:  # the last cut is about to be copied in its place
-            return False
         most_s = self._most_uncopied_s(job, job.gang.main_site)
         if cut.at_boundary:  # it is mostly output, which has to cross in any case, and would hold up the next move
             most_s = min(most_s, COPY_TIMES_PER_INTERVAL * cut.new_bytes / costs.outflow_bytes_s(job.gang.main_site))
@@ -250,12 +276,15 @@ class Copies:
         for link, size_bytes in route.items():
             link.copies[cut] = before.get(link) or Transfer(size_bytes, size_bytes, now_s, is_clear)
             link.target.storage.incoming[cut] = size_bytes
+            for rival in () if link in before else link.source.links.values():
+                for other in (other for other in rival.copies if other.urgency > urgency):
+                    rival.copies[other].heard_s = -math.inf  # it is overtaken, so its last rate no longer holds
         cut.counts_at_s = now_s + max((link.copy_s(link.left_bytes(cut.is_periodic)) for link in route), default=0.0)
         self._have_links_changed = True
 
     def go_on(self, job: Job, cut: Cut) -> None:
         """A cut that was being copied while it was written is stored now."""
-        urgency = Urgency.RESTART if cut.parked or cut.stops_once_counted else Urgency.PERIODIC
+        urgency = Urgency.RESTART if cut.parked else Urgency.MOVE if cut.is_first else Urgency.PERIODIC
         if len(cut.copy_to) > 1 and not (cut.is_periodic and urgency == Urgency.PERIODIC):
             self._order(job, cut, cut.copy_to, urgency)
         else:  # the link over which it was written, if any, is free again
@@ -275,13 +304,17 @@ class Copies:
 
     def end(self, cut: Cut) -> None:
         if self._under_way.pop(cut, None):
-            self._held_up_until_s.clear()
-            self._have_links_changed = True
-            for link in cut.links:
-                del link.copies[cut]
+            self._leave_links(cut)
             for site in cut.copy_to:
                 site.storage.settle(cut)
-        cut.copy_to, cut.links, cut.is_queued = [], [], False
+        cut.copy_to, cut.stuck_until_s = [], None
+
+    def _leave_links(self, cut: Cut) -> None:
+        self._held_up_until_s.clear()
+        self._have_links_changed = True
+        for link in cut.links:
+            del link.copies[cut]
+        cut.links, cut.is_queued = [], False
 
 
 def _told(cut: Cut) -> Urgency:

@@ -2,19 +2,23 @@
 
 Only the write to the site's own store has to beat the kill. So the writes are laid out backwards from the last deadline
 at each site, which says when each job must leave. The copies are laid out likewise, and a job may leave from its place
-in that order on. It does once it has somewhere to go and a link is about to be free. Until then it runs on.
+in that order on. It does once it has somewhere to go and a link is about to be free. Until then it runs on, behind the
+cut of `first_cuts.py`, which has its own place in both orders.
+
+All of this follows from the pilots' deadlines and notices as they stand, and never from the news of one.
 """
 
 import math
 
-from towline.scheduler import costs, legs
+from towline.scheduler import costs, drains, legs, moves
 from towline.scheduler.aiming import are_slots_coming
 from towline.scheduler.fit import Room
 from towline.scheduler.jobs import Gang, Job
 from towline.scheduler.sites import SHORT_S, Pilot, Site
 from towline.scheduler.state import State
-from towline.scheduler.transfers import routes, safety
+from towline.scheduler.transfers import first_cuts, routes
 from towline.scheduler.transfers.copies import Copies
+from towline.scheduler.transfers.write_order import WriteOrder
 
 LINK_USE = 0.9  # of an uplink, for planned departures, less the share that all moves take of all uplinks
 LEAST_LINK_USE = 0.4
@@ -32,16 +36,16 @@ class Departures:
         self._state = state
         self._copies = copies
         self._may_leave: dict[Site, list[Job]] = {}  # by deadline
-        self.want_safety_cut: dict[Job, None] = {}
 
     def expect(self, job: Job) -> None:
         """A first guess for a job that has just started."""
         assert job.gang
         state = self._state
-        if self._plan_by_legs(job, job.gang):
-            return
-        job.stay.leave_at_s = job.gang.deadline_s - costs.margin_s(job, job.gang.sites, state.timing)
-        state.next_departure_s = min(state.next_departure_s, job.stay.leave_at_s)
+        if job.is_warned:
+            state.next_departure_s = state.now_s
+        elif not self._plan_by_legs(job, job.gang):
+            job.stay.leave_at_s = job.gang.deadline_s - costs.margin_s(job, job.gang.sites, state.timing)
+            state.next_departure_s = min(state.next_departure_s, job.stay.leave_at_s - first_cuts.LONGEST_LEAD_S)
 
     def _plan_by_legs(self, job: Job, gang: Gang) -> bool:
         """Returns whether the job should reach a boundary in time. If it is late, it is planned for again."""
@@ -75,33 +79,36 @@ class Departures:
 
     def plan(self) -> None:
         state, now_s = self._state, self._state.now_s
-        self._may_leave, self.want_safety_cut, state.next_departure_s = {}, {}, math.inf
+        self._may_leave, state.near_end, state.next_departure_s = {}, {}, math.inf
+        for job in [job for job in state.placed if job.is_warned and job.cuts.are_possible]:
+            self._heed_notice(job)
         gangs = {job: job.gang for job in state.placed if job.gang and job.phase == "running"}
         gangs = {
             job: gang for job, gang in gangs.items() if not self._plan_by_legs(job, gang) and job.cuts.are_possible
         }
         deadlines_s = {job: deadline_s for job, gang in gangs.items() if (deadline_s := gang.deadline_s) < math.inf}
         link_until_s = dict.fromkeys(state.sites.values(), math.inf)
-        storage_until_s = link_until_s.copy()
+        writes = WriteOrder()
         spare_bytes_s = _spare_bytes_s(state)
         last_first = sorted(deadlines_s, key=lambda job: (deadlines_s[job], job.left_s(now_s)), reverse=True)
         for job in last_first:
             gang = gangs[job]
-            margin_s = max(costs.usual_margin_s(job, gang, state.timing), safety.LAST_CUTS * job.stay.safety_cut_s)
-            may_s = must_s = latest_s = deadlines_s[job] - margin_s
+            may_s = must_s = latest_s = deadlines_s[job] - costs.usual_margin_s(job, gang, state.timing)
             departure = job.departure if job.departure and not job.departure.optional else None
+            if not job.cuts.last and drains.is_draining(job):  # it may run on while it waits for a link
+                departure = None
             if departure and (job.cuts.last or not job.is_warned):
                 departure.is_last_chance |= latest_s <= now_s
                 continue
-            # One that should end in time needs no place. Nor does one whose size is about to be measured.
-            is_unmeasured = job.cuts.is_measuring and not job.image_costs.size_bytes
-            for site in gang.sites if departure or (job.left_s(now_s) > latest_s - now_s and not is_unmeasured) else ():
+            # One that should end in time needs no place for a last cut. Nor does one that is about to be measured.
+            job.stay.should_end = not departure and job.left_s(now_s) <= latest_s - now_s
+            is_unmeasured = not departure and job.cuts.is_measuring and not job.image_costs.size_bytes
+            write_s = {site: _write_s(job, site, spare_bytes_s) for site in gang.sites}
+            for site in () if job.stay.should_end or is_unmeasured else gang.sites:
                 size_bytes = job.bytes_at(site)
-                write_bytes_s = STORAGE_USE * site.storage.bytes_s if job.can_store_here else spare_bytes_s[site]
-                storage_until_s[site] = min(storage_until_s[site] - size_bytes / write_bytes_s, latest_s)
-                must_s = min(must_s, max(storage_until_s[site], latest_s - site.life_s / 3))
+                must_s = min(must_s, writes.book_last(site, write_s[site], latest_s))
                 if not job.can_store_here:
-                    must_s = min(must_s, max(latest_s - size_bytes / write_bytes_s, latest_s - site.life_s / 3))
+                    must_s = min(must_s, max(latest_s - write_s[site], latest_s - site.life_s / 3))
                 survives = math.exp(-site.losses.per_s * max(latest_s - now_s, 0.0))
                 is_exposed = job.has_much_uncopied(latest_s) and costs.is_dear(job, state.timing)
                 begin_by_s = latest_s - is_exposed * TRIES_IF_EXPOSED * costs.copy_s(job, site) / LINK_USE
@@ -109,10 +116,7 @@ class Departures:
                 may_s = min(may_s, max(link_until_s[site], deadlines_s[job] - EARLIEST * site.life_s))
             job.stay.leave_at_s = may_s = min(may_s, must_s)
             job.stay.must_leave_s = must_s
-            if (safety_s := safety.due_s(state, job)) <= now_s:
-                self.want_safety_cut[job] = None
-            else:
-                state.next_departure_s = min(state.next_departure_s, safety_s)
+            writes.want_first(job, write_s)
             if departure:
                 departure.is_last_chance |= latest_s <= now_s
                 state.next_departure_s = min(state.next_departure_s, must_s if must_s > now_s else math.inf)
@@ -122,11 +126,29 @@ class Departures:
                 if may_s <= now_s:
                     self._may_leave.setdefault(gang.main_site, []).insert(0, job)
                 state.next_departure_s = min(state.next_departure_s, may_s if may_s > now_s else must_s)
+        for job, place_s in writes.places_of_first_cuts().items():
+            first_cuts.plan(state, job, place_s)
+            if job.stay.first_cut_at_s <= now_s:
+                state.near_end[job] = None
+            else:
+                state.next_departure_s = min(state.next_departure_s, job.stay.first_cut_at_s)
         needed_slots = 0  # free slots go first to the jobs that must leave sooner, and have no successor on order
         for job in sorted(last_first, key=lambda job: job.stay.must_leave_s):
             job.stay.slots_due_to_others, site = needed_slots, gangs[job].main_site
             is_provided_for = job.claim or (site.queued and site.grants_requests)
             needed_slots += 0 if is_provided_for or job.left_s(now_s) < deadlines_s[job] - now_s else job.slots
+
+    def _heed_notice(self, job: Job) -> None:
+        """It may be called any number of times. Until its last cut has been planned, that is due at once."""
+        assert job.gang
+        state, departure, job.stay.must_leave_s = self._state, job.departure, -math.inf
+        if departure and not departure.optional:
+            departure.has_deadline = True
+        elif job.phase != "stopping":
+            state.depart(job, moves.why_warned(min(job.gang.pilots, key=lambda pilot: pilot.warned_s)))
+            if job.departure:
+                job.departure.is_for_pilots_end = departure is None
+            moves.retire_aged_pilots(state, job)
 
     def take_back(self, job: Job) -> bool:
         """For a job whose last cut is stored: it runs on if it has nowhere to go, and there is time for another cut."""
@@ -187,6 +209,10 @@ class Departures:
             job.departure.is_last_chance, job.departure.is_for_pilots_end = is_last_chance, is_sole_reason
 
 
+def _write_s(job: Job, site: Site, spare_bytes_s: dict[Site, float]) -> float:
+    return job.bytes_at(site) / (STORAGE_USE * site.storage.bytes_s if job.can_store_here else spare_bytes_s[site])
+
+
 def _ending_first(state: State, gang: Gang) -> list[Pilot]:
     until_s = gang.deadline_s + max(gang.deadline_s - state.now_s, 0.0) / 2
     return [pilot for pilot in gang.pilots if pilot.deadline_s <= until_s]
@@ -203,7 +229,9 @@ def _has_nowhere_to_go(state: State, job: Job) -> bool:
 def runs_on(state: State, job: Job) -> bool:
     """Whether a job under notice is not cut yet, since it has nowhere to go and its pilot is known to have time."""
     has_time = job.is_warned and state.now_s < job.stay.must_leave_s and not job.cuts.last
-    return has_time and job.image_costs.store_s is not None and _has_nowhere_to_go(state, job)
+    if not (has_time and job.image_costs.store_s is not None and _has_nowhere_to_go(state, job)):
+        return False
+    return first_cuts.is_taken(job) or first_cuts.is_wanted(state, job)
 
 
 def _spare_bytes_s(state: State) -> dict[Site, float]:

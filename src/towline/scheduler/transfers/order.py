@@ -7,14 +7,13 @@ they save those with most at stake. So no estimate made here can hold a transfer
 import math
 
 from towline.protocol.transfers import Priority, Urgency
-from towline.scheduler import costs, drains
+from towline.scheduler import costs
 from towline.scheduler.jobs import Cut, Job
 from towline.scheduler.state import State
 
 DELAY_WEIGHT = 10  # a second by which a whole ensemble ends later counts as so many that one member loses
 AMPLE_WRITES = 20  # a cut is a rescue if its deadline is nearer than this many times its own write,
 AMPLE_ROUNDS = 2  # plus this many times the writes of all the site's jobs, which may share that deadline
-WHOLE_CUT_MARGIN = 1.5
 
 
 def urgency(state: State, job: Job) -> Urgency:
@@ -51,19 +50,3 @@ def copy_due_s(state: State, job: Job, cut: Cut) -> float:
         return math.inf
     slack_s = job.slack_s(state.now_s) if cut.is_queued else 0.0
     return state.now_s + (slack_s if slack_s < math.inf else 0.0)
-
-
-def stays_parked(state: State, job: Job, cut: Cut) -> bool:
-    """Whether the ranks are stopped only once their cut counts. Its copy finds damage that would else cost the work."""
-    if drains.is_draining(job):
-        return True
-    if not (cut.builds_on_uncounted and job.departure and job.gang and job.phase == "running"):
-        return False
-    return state.can_count(job) and (urgency(state, job) == Urgency.MOVE or state.now_s < last_whole_cut_s(job, cut))
-
-
-def last_whole_cut_s(job: Job, cut: Cut) -> float:
-    """Until when a cut that turns out to build on a damaged one could be replaced before the pilot's end."""
-    if not (cut.builds_on_uncounted and job.gang and job.can_store_here):
-        return -math.inf
-    return job.gang.deadline_s - WHOLE_CUT_MARGIN * costs.store_s(job, job.gang.sites)

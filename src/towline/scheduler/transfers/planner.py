@@ -7,13 +7,13 @@ The planner orders transfers, and the stores serve them in that order. Estimates
 """
 
 from towline.protocol.intervals import doubled
-from towline.scheduler import drains, events, legs
+from towline.scheduler import events, legs
 from towline.scheduler.estimates import blend
 from towline.scheduler.instructions import UnparkJob
 from towline.scheduler.jobs import Cut, Job
 from towline.scheduler.sites import Site
 from towline.scheduler.state import State
-from towline.scheduler.transfers import order, rates
+from towline.scheduler.transfers import parked, rates
 from towline.scheduler.transfers.boundaries import Boundaries
 from towline.scheduler.transfers.copies import Copies
 from towline.scheduler.transfers.departures import Departures
@@ -43,19 +43,19 @@ class Transfers:
         if self._has_heard_progress:
             self._has_heard_progress = False
             rates.follow_progress(self._state)
-        for job in drains.unpark_stuck_jobs(self._state):
+        for job in parked.release(self._state, is_kept=self.writes.can_cut):
             self.writes.schedule(job)
         self.copies.for_restarts(has_placed=has_placed)
         self.boundaries.answer(has_placed)
         self.departures.leave_while_links_are_free()
         self.writes.for_departures()
-        self.writes.for_safety(self.departures.want_safety_cut)
+        self.writes.for_known_ends()
         self.writes.periodic()
         self.copies.periodic()
 
     def started(self, job: Job, age_s: float) -> None:
-        job.cuts.last_cut_s = self._state.now_s - age_s
-        job.cuts.inherited_s = job.stay.safety_cut_s = 0.0
+        job.cuts.last_cut_s = job.cuts.saved_cut_s = self._state.now_s - age_s
+        job.cuts.inherited_s = 0.0
         legs.note_start(job)
         self._state.set_pace(job)
         self.departures.expect(job)
@@ -120,10 +120,10 @@ class Transfers:
         cuts.failures, cuts.last_cut_s, cuts.replaced = 0, cut.asked_s, None
         cut.number, cut.sites, cuts.held = event.cut, sites or cut.sites, None
         was_parked = cut.parked
-        if cut.is_for_safety:  # its length may show that the job has to leave sooner
-            job.stay.safety_cut_s, state.next_departure_s = state.now_s - cut.asked_s, state.now_s
+        if cut.is_first:  # its length may show that the job has to leave sooner
+            job.stay.first_cut_took_s, state.next_departure_s = state.now_s - cut.asked_s, state.now_s
         if cut.parked and self.departures.take_back(job):
-            cut.parked = cut.stops_once_counted = False
+            cut.parked, cut.stops_once_counted, cut.is_first = False, False, True
         if cut.copy_to or state.copies < 2:
             cuts.copying.append(cut)
             self.copies.go_on(job, cut)
@@ -134,10 +134,10 @@ class Transfers:
         elif job.departure and job.departure.optional:
             cuts.tries_without_room += 1
             state.call_off_departure(job)
-        cut.stops_once_counted &= not cut.parked or order.stays_parked(state, job, cut)
+        cut.stops_once_counted = cut.stops_once_counted and cut in cuts.copying and parked.stays(state, job, cut)
         if job.phase != "running":
             job.progress.base_s = cuts.stored_s
-        elif cut.parked and cut.stops_once_counted:
+        elif cut.stops_once_counted:
             state.parked[job] = cut
         elif cut.parked and job.departure:
             state.stop(job, job.departure.why)
@@ -155,7 +155,8 @@ class Transfers:
         state = self._state
         if sites := [state.sites[name] for name in event.sites if name in state.sites]:
             progress_s = self._guessed_progress_s(job) if event.progress_s is None else event.progress_s
-            job.cuts.held = Cut(progress_s, sites, state.now_s, is_guessed=event.progress_s is None, number=event.cut)
+            asked_s = state.now_s - event.age_s
+            job.cuts.held = Cut(progress_s, sites, asked_s, is_guessed=event.progress_s is None, number=event.cut)
             job.cuts.held.written_bytes = job.cuts.written_bytes = job.cuts.written_bytes + event.size_bytes
             job.cuts.held.was_interrupted = True  # the earlier leader may have begun to copy it
             job.cuts.held.size_bytes = event.size_bytes
@@ -173,14 +174,18 @@ class Transfers:
         state, cuts = self._state, job.cuts
         holders = [state.sites[name] for name in event.sites if name in state.sites]
         last = None if cuts.writing else cuts.last
+        is_partly_sent = any(cut.number < event.cut for cut in cuts.copying)  # with the cut that it has overtaken
         for cut in [cut for cut in cuts.stored if cut.number <= event.cut]:
             if cut.number == event.cut:
+                cut.was_interrupted |= is_partly_sent
                 rates.copied(state, job, cut, holders)
                 cuts.is_saved_at_boundary = cut.at_boundary
             cuts.saved_s = max(cuts.saved_s, cut.progress_s)
             cuts.saved_bytes = max(cuts.saved_bytes, cut.written_bytes)
             cuts.saved_cut_s = max(cuts.saved_cut_s, cut.asked_s)
             self._drop(job, cut)
+        if event.age_s is not None:
+            cuts.saved_cut_s = max(cuts.saved_cut_s, state.now_s - event.age_s)
         if event.progress_s is not None and job.phase == "running":
             cuts.saved_s = max(cuts.saved_s, min(event.progress_s, job.done_s(state.now_s)))
         elif event.progress_s is not None:
@@ -212,7 +217,7 @@ class Transfers:
             return
         self.copies.end(cuts.writing)
         self.writes.end(job)
-        cuts.failures += 1
+        cuts.failures, cuts.failed_s = cuts.failures + 1, state.now_s
         wait_s = doubled(state.timing.cut_retry_s, cuts.failures, state.timing.longest_cut_retry_s)
         cuts.no_cut_before_s = state.now_s + wait_s
         if job.departure and (job.departure.optional or not cuts.are_possible):

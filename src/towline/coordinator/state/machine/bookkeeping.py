@@ -173,6 +173,10 @@ def aim_copy(change: Change, event: events.CopyAimed) -> None:
     candidate.copy_to, candidate.urgency = event.copy_to, event.urgency
 
 
+def note_stuck_copy(change: Change, event: events.CopyStuck) -> None:
+    change.job.candidate(event.cut).stuck_since_at = event.since_at
+
+
 def note_trouble(change: Change, event: events.CutTroubled) -> None:
     if event.cut <= change.incarnation.troubled_cut:
         return change.ignore()

@@ -236,6 +236,11 @@ class CopyAimed(Event):
     urgency: Urgency
 
 
+class CopyStuck(Event):
+    cut: int
+    since_at: float | None  # None: data has arrived again
+
+
 class CutTroubled(Event):
     """Its copy is stuck or lost."""
 

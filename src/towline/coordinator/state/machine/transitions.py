@@ -347,6 +347,7 @@ def follow_clock(change: Change, event: events.ClockStepped) -> None:
     incarnation.counted_at = list(map(shifted, incarnation.counted_at))
     for candidate in job.candidates:
         candidate.taken_at = shifted(candidate.taken_at)
+        candidate.stuck_since_at = candidate.stuck_since_at and shifted(candidate.stuck_since_at)
     if job.exit:
         _set_exit(job, replace(job.exit, at=shifted(job.exit.at)))
 

@@ -172,8 +172,10 @@ class Pilots:
                 self._lose(self._pilots[name], "the site's agent no longer knows it")
 
     def _tell_scheduler(self, site: str, news: PilotNews) -> None:
-        predates_edit = self._pilots[news.id].settings not in ("", self._settings[site])
-        self._context.tell(PilotChanged(site=site, news=news, predates_edit=predates_edit))
+        pilot = self._pilots[news.id]
+        event = PilotChanged(site=site, news=news, predates_edit=pilot.settings not in ("", self._settings[site]))
+        event.warned_ago_s = self._context.inherited_age_s(pilot.warned_at) if pilot.warned_at else 0.0
+        self._context.tell(event)
 
     def _lose(self, pilot: Pilot, why: str) -> None:
         self._end(pilot, msgspec.structs.replace(pilot.news, state="ended", end="lost", age_s=0.0, detail=why))

@@ -6,6 +6,7 @@ the root is hash-checked and synced there.
 
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field
+from math import inf
 
 from towline.coordinator.state.context import Context, Stopwatch
 from towline.coordinator.state.instructions import CallOff, MakeDurable
@@ -77,6 +78,7 @@ class Copying:
     on_change: Callable[[], None]
     place: Place
     stuck: Stopwatch  # runs from a failure until data arrives again
+    stuck_since_s: float = inf  # if it was stuck under an earlier leader, and no data has arrived since
     done: list[str] = field(default_factory=list)
     flying: dict[str, int] = field(default_factory=dict)  # tickets, by site
     tried_s: dict[str, float] = field(default_factory=dict)  # when the newest try began, by site
@@ -219,6 +221,8 @@ class Replication:
     def begin_cut(self, cut: Candidate, hold: Hold, place: Place, on_change: Callable[[], None]) -> Copying:
         copying = self._add(cut.root, cut.sources, cut.copy_to, on_change, place)
         copying.hold, copying.cut_bytes = hold, cut.size_bytes
+        if cut.stuck_since_at:
+            copying.stuck_since_s = self._context.now_s - max(self._context.unix_s - cut.stuck_since_at, 0.0)
         self._step(copying)
         return copying
 
@@ -343,7 +347,7 @@ class Replication:
         if copying.is_cut:
             self._note_crowded(site)
         if self.is_whole_in_reach(copying):
-            # A restart waits for a cut only for `patience_s`.
+            # A restart may wait for a cut for only a lease.
             for_s = context.timing.cut_room_wait_s if copying.is_cut else context.timing.patience_s
             copying.withdrawn[site] = context.now_s + for_s, self.storage[site].usage.free_bytes
 
@@ -443,6 +447,8 @@ class Replication:
         """Data that has arrived ends a copy's wait. A try that has brought some is as good as a first one."""
         for copying in [each for each in self.active if each.root in ages_s]:
             copying.stuck.progressed(age_s := ages_s[copying.root])
+            if self._context.now_s - age_s > copying.stuck_since_s + self._context.timing.stuck_copy_s:
+                copying.stuck_since_s = inf
             if site in copying.idle:
                 copying.idle[site].progressed(age_s)
             if site in copying.flying and self._context.now_s - age_s > copying.tried_s[site]:
