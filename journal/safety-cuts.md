@@ -1,5 +1,7 @@
 # One more cut before a known end
 
+This design has been replaced by [cut first, and keep the ranks](cut-first-and-keep-the-ranks.md).
+
 **Problem.** In a run of 38 members on separate machines, one was killed with 250 s unsaved, and the run took 876 s. Its pilot's end was known. Its first cut ever was ordered 7 s before that end.
 One of its computers had half of its time stolen, and cuts there took 13 s. Of that run's 137 cuts, half took 2.7 s, 90% 7.9, and the slowest 16.7.
 A margin of two or three usual cuts does not cover that, and at full size there are 400 such departures.
@@ -14,7 +16,7 @@ Simulated with `benchmarks.timetable`, as the mean makespan of 12 seeds. Each ro
 | Leave ten cuts' time before the end, and run on if there are no slots | 567 | 561 | The rest of each pilot is wasted. With a tenth to spare, the mean wait for slots doubled. |
 | A cut while the ranks run, for wall limits only | 555 | 552 | |
 | And leave early under a notice | 557 | 555 | |
-| **A cut while the ranks run, also under a notice** | 559 | 552 | Chosen (`scheduler/transfers/safety.py`). With 300 members, 558 became 562 in three seeds. |
+| **A cut while the ranks run, also under a notice** | 559 | 552 | Chosen. With 300 members, 558 became 562 in three seeds. |
 
 The last cut then gets at least twice the time that this one took. That figure stays with the gang: shared with its siblings, one slow machine would make all of them leave early.
 

@@ -192,21 +192,23 @@ every transfer an urgency, a deadline and a worth, and the stores serve them in 
 
 | Urgency | Transfers |
 |---|---|
-| 1 | A cut under notice, or near a wall limit, by its deadline. A cut under way is raised to this when either comes. If not all jobs can be saved, those with most work to lose go first. |
+| 1 | A first or last cut under notice, or near a wall limit, by its deadline. A cut under way is raised to this when either comes. If not all jobs can be saved, those with most work to lose go first. |
 | 2 | The copy that a stopped job waits for, and a restore over a link. A copy is due when its wait would begin to delay its user's last job, and at once when it has begun. Also the cut of a job that makes way, and a cut to another site after the storage has failed. |
-| 3 | The cut of any other move, and a restore from the site's own storage. |
+| 3 | The cut of any other move, the copy of a first cut, and a restore from the site's own storage. |
 | 4 | Periodic cuts and copies. A move replaces its job's periodic cut. The next periodic cut is taken when those before it are being served, and the next copy when a link is free, so that neither grows stale in a queue. |
 
 | What | When |
 |---|---|
 | Periodic cut | At Young's interval for the measured pause and the measured rate of unwarned losses, and more often for members that are behind. At least hourly, unless a cut takes over half of that. Where the storage cannot keep up, the job with most unsaved work goes next, weighted by how far it is behind. While jobs stand still for the storage, a cut must also be worth the delay to them. |
 | Periodic copy | After an eighth of the job's `--time`, or an hour without one, and sooner where pilots are often lost: about three times between losses. The interval is at least 20 times as long as the copy takes, and at least the time that the site's storage needs to write all its jobs. It is at most 6 hours. A cut that crosses in under a second is always copied. `--max-uncopied` sets the interval instead. Where the links cannot keep up, the job with most uncopied work goes next. |
-| First cuts | After `patience_s`, or a third of that at a site with eight jobs or more. Up to 16 go at once, until the storage has been seen full. |
+| Cuts that measure | After `patience_s`, or a third of that at a site with eight jobs or more. Up to 16 go at once, until the storage has been seen full. |
 | Copy for a restart | At once, to the job's next site, or else over the link on which it would end first. It avoids storage that spends over 75% of its time on restarts and copies. One that waits moves to a link that falls idle, or to where its job has found slots. One that has begun moves to a link that is twice as fast, if it ends 1.5 times sooner there. |
 | Before a wall limit | A job must leave when the time left is twice what its write takes, plus a hundredth of the pilot's life (5 s at least unless pilots live for under 250 s, and twice `patience_s` at most). It must leave earlier if the writes of the jobs after it need more than 0.6 of the storage. It may leave earlier still, as a link falls free, if the site's copies would otherwise pile up and it has somewhere to go. Free slots go first to the jobs that must leave sooner. |
-| Under notice | A job is cut once it has slots, or a request of its own can be counted on. Otherwise it runs on until twice its write (5 s at least) and 15% of the notice (likewise) are left, or the site's other writes need the time. A job whose write has not been timed, nor a sibling's, is cut at once. |
+| Under notice | A job is cut once it has slots, or a request of its own can be counted on. Otherwise it takes a first cut, and runs on until twice its write (5 s at least) and 5 s are left, or the site's other writes need the time. A job whose write has not been timed, nor a sibling's, is parked at once. So is one whose first cut would have had to begin already, in the order of the site's writes. |
+| First cut before a wall limit | 30 s before the last cut, or 2.5 times its write, or its place in the order of copies up to 120 s, whichever is most. It has its own place in the order of writes, as has that of a job which should end in time. A job whose write takes over 60 s takes none, unless it should end in time. [Why](../cut-first-and-keep-the-ranks.md). |
+| Stop | When the last cut counts, or one write (2 s at least) before the pilot's end. Sooner if no cut can count, if the job would restart without that cut anyway, or if a ready job waits for its slots and the cut builds on no uncounted one. |
 | After a last cut | A job with nowhere to go runs on if, by the newest estimates, it can do so for two more writes' time. |
-| When a copy fails | The cut is kept and copied again, while the job runs on. One that has lost its pilot waits for the copy until that has been [stuck](../../docs/promises.md#when-storage-fails) for `patience_s`. |
+| When a copy fails | The cut is kept and copied again, while the job runs on. One that has lost its pilot waits for the copy until that has been [stuck](../../docs/promises.md#when-storage-fails) for as long as its work took, and at least `lease_s`. After a quarter of a lease the copy is off the links' books, and the job claims nothing. |
 | While a site's agent is away | Its cuts are still copied, if all its store servers answer. Other sites' copies go there only for want of another site. |
 | When a site's storage fails | Its jobs are cut straight to other sites, those with most to lose first. |
 | Near a quota | Copies prefer sites with room, and come sooner, since each lets an older checkpoint go. Periodic cuts leave what the site's jobs need for a move, up to 5%, but are put off for an hour at most, and never beyond `--max-uncopied`. |
@@ -222,7 +224,7 @@ A job whose move takes longer than `idle_pilot_s` is planned to move as seldom a
 - Where the link is the limit, it leaves a pilot only as early as the site's deadlines require.
 - It passes over a pilot that has used a seventh of its life, if plenty of requests have waited their turn.
 - It holds no slots while another copy is ahead of its own in the queue for an uplink.
-- With over 12 hours of uncopied work, it leaves in time for two copies, and stops only once its cut counts. It repeats what it ran meanwhile.
+- With over 12 hours of uncopied work, it leaves in time for two copies.
 - It makes no move by choice from a site whose jobs stand still for the uplink for over 8% of their time.
 - It takes a turn after a tenth of the usual time, from a job of its user with a shorter `--time`.
 - At a move that it makes anyway, a member that is ahead takes the riskier site, and leaves its place to one that is behind. A script of legs also does so at any boundary.

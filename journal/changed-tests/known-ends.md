@@ -1,0 +1,18 @@
+# Tests that asserted the rules which "cut first, and keep the ranks" replaces
+
+The model that made [the change](../cut-first-and-keep-the-ranks.md) also changed these. They have yet to be judged by another.
+
+| Test | Old | New |
+|---|---|---|
+| `tests/scheduler/test_safety_cuts.py`, now `test_known_ends.py` | The earlier cut was not copied. It was skipped for little unsaved work, and behind a queue. | It is copied, and taken in both cases. A job with slots is still cut only once. One with long cuts is, under a notice, and `test_order.py` has that for wall limits. |
+| `test_paces.py`, `test_each_of_many_members_leaves_more_time_for_its_last_cut` | The margin grew with the number of members. | Removed with that rule. The last cut goes by the first, which `test_its_work_is_stored_and_copied_in_time_though_its_cuts_have_become_slow` asserts for cuts of up to twelve times the usual. |
+| `test_order.py`, `test_a_job_under_notice_runs_on_until_it_has_somewhere_to_go_or_must_be_cut` | The last cut had three writes' time. | It has two and 5 s, and a first cut must come at once. |
+| `test_order.py`, `test_departures_are_brought_forward_when_the_storage_slows` and `test_a_job_that_left_too_early_runs_on_once_the_storage_has_recovered` | | The same assertions, for jobs that have no time for two cuts. Their scene answers a first cut at the old speed, which hides the slow storage. A new test has the first cuts brought forward. |
+| `test_checkpoints.py`, `test_spanning.py` and `test_transfers.py`, one test each | `StopJob` followed `CutStored`. | It must not, and must follow `CutCommitted` or the approach of the kill. |
+| `test_excess.py` | Its stand-in never said that a cut counts. | It does. The assertions are the same. |
+| `tests/coordinator/test_last_cuts.py`, `test_the_stay_is_not_redone` | A heavy job ran on until its cut counted, and repeated that time. | It is parked. With no fault it must repeat nothing. The faults are the same. |
+| `test_promises.py`, `test_a_new_leader_finishes_the_rescue_that_it_inherits_and_knows_how_far_the_job_has_come` | Exactly one checkpoint | Exactly two: the first cut and the last |
+| `test_early_launches.py`, `lose_the_cut` | It destroyed the cut at once. | It waits for the old ranks' stop, since they would now be cut again. The assertions are the same. |
+
+The scheduler's simulator was changed too. It sent a job's undelivered output twice if a later cut overtook an earlier one's copy, where real stores send each chunk once.
+`test_delivered_output_may_exceed_the_quota_and_crosses_the_link_once` showed that, and is unchanged.

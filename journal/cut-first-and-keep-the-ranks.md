@@ -1,0 +1,55 @@
+# Cut first, and keep the ranks
+
+**Problem.** An ensemble ends with its last member. An eighth of the main job took 1.13 times its work with no fault, and 1.65 after three short faults, because one member was killed unsaved.
+At full size one dead store host put 24 members at about 2.6. With no fault at all, a job that had grown since its last cut missed its notice.
+
+An estimate was what protected the work. One cut was timed from a guessed size, a guessed end or a back-off. [The cut that should have covered a wrong guess](safety-cuts.md) had nine ways to be skipped,
+was called off by the last cut, and was not copied. And the ranks, which are a cut's only other copy, were killed as soon as it was stored.
+
+## The rules
+
+1. **A job runs on towards a known end only behind a cut that was taken for that end, and that cut is copied** (`scheduler/transfers/first_cuts.py`).
+2. **Ranks stay parked until their last cut counts,** or until their pilot has no time for another. If a server that holds it goes, they are cut again (`parked.py`).
+3. **A stopped job waits for a stuck cut no longer than the work in it took,** and holds nothing meanwhile (`scheduler/stuck_cuts.py`).
+
+So when an announced end comes, the job's counted checkpoint is at most one lead old. That holds while a site can copy a storm's cuts within the lead.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Keep the ranks, and nothing else | Needed, but not enough. The main job's members run until 10 s before their kill, and a vanished host is noticed only after up to 15 s. |
+| **Also copy the earlier cut** | Chosen. Most members took that cut already, so only its copy is new. |
+| A second copy within the site ([patch](alternatives/second-copy-within-the-site.patch)) | Rejected. With it four members ran again 15 to 17 s after a host's death and redid nothing, but that lab had slow links and fast stores. The main job's limit is the source's hosts, which it loads twice as much as the real copy does. Sent from the node, it makes 138 GB take 98 s of a notice of 120. It doubles the room, and saves no job that is killed unsaved. It has not been measured on limited hosts. |
+| Parity | Rejected. It needs a new format, reader and collector, for one kind of fault. |
+| A cut on few hosts | Rejected. Some member is always on the dead host. |
+| Redo the work while waiting | Rejected. It needs a cut that counts after the next epoch is stored, against promise 4. |
+| Deadlines from reported sizes | Rejected as protection. What the first cut took times the last. |
+
+## What it gains
+
+Real processes on one busy machine, one run each, with `lease_s` 4. Four members of 48 MB have about 70 s of uncopied work, and their copies take 16 s in all.
+
+| A store host dies | Before | Now |
+|---|---|---|
+| 3.5 s after the notice, with slots elsewhere | The worst stood still for 87 s and redid 60. | It stood still for 31 s, and none redid work. |
+| 4 s before the kill, with nowhere to go | The worst lost 104 s of work. | Just after the kill, no checkpoint was over 30 s old. |
+
+## What it costs with no fault
+
+Simulated, an eighth of the main job took 552 s against 557, and a fifth 549 against 547, as the means of ten seeds.
+
+## What was tried on the way
+
+- **A first cut for every job under notice whose own write fits twice.** In the bursts of `ensemble` (seed 1) the storage cannot take two cuts of each, and ranks that run on write more slowly. 41 members were killed during their first cut,
+  and announced ends cost 15,400 s of work, against 9,800 before. First cuts now have places in the site's order of writes, and a job whose place has passed is parked at once. That left 8, and 12,600 s.
+- **Stopping a displaced job as soon as its cut is stored.** An existing test lost 92 steps, since that cut built on a damaged one which only the copy reads back. Such a job still keeps its ranks, so `builds_on_uncounted` stays.
+- **A last cut's copy overtakes the first's.** The planner added the old rate of the one to the new rate of the other, and believed in 8 to 9 MB/s on a link of 6. An overtaken copy's rate is now dropped until it is reported again.
+- **A new leader unparks the ranks that it inherits.** With rule 2 they are often parked behind a stored cut, and were cut again in their pilot's last seconds. They are now stopped if that pilot ends within a lease.
+
+## What was left
+
+- A job whose write takes over a minute takes no first cut before a wall limit. Its copy would take far longer than any lead, and the last cut's would queue behind it. Its last cut has twice its write and 3 minutes.
+- A job that reaches a boundary between its steps in time takes no first cut, since an image would make it miss that boundary.
+- The head start of a small move (`head_start_s`) stays. It is a cut ahead of the last too, but it is for jobs that have slots, which take no first cut. What a small move would lose without it was not measured.
+- A vanished host is noticed by the leader's probe, so within `probe_gap_s` and `silence_s`. One that dies in a pilot's last 15 s therefore costs the lead.
