@@ -12,7 +12,7 @@ The model that made [the change](../cut-first-and-keep-the-ranks.md) also change
 | `test_excess.py` | Its stand-in never said that a cut counts. | It does. The assertions are the same. |
 | `tests/coordinator/test_last_cuts.py`, `test_the_stay_is_not_redone` | A heavy job ran on until its cut counted, and repeated that time. | It is parked. With no fault it must repeat nothing. The faults are the same. |
 | `test_promises.py`, `test_a_new_leader_finishes_the_rescue_that_it_inherits_and_knows_how_far_the_job_has_come` | Exactly one checkpoint | Exactly two: the first cut and the last |
-| `test_early_launches.py`, `lose_the_cut` | It destroyed the cut at once. | It waits for the old ranks' stop, since they would now be cut again. The assertions are the same. |
+| `test_early_launches.py`, `lose_the_cut` and `test_a_new_leader_knows_nothing_of_them_and_they_are_given_up` | The fault came at once. | It waits for the old ranks' stop, since they would now be cut again. The assertions are the same. |
 
 The scheduler's simulator was changed too. It sent a job's undelivered output twice if a later cut overtook an earlier one's copy, where real stores send each chunk once.
 `test_delivered_output_may_exceed_the_quota_and_crosses_the_link_once` showed that, and is unchanged.

@@ -83,6 +83,7 @@ def test_they_never_run_if_it_is_lost():
 
 def test_a_new_leader_knows_nothing_of_them_and_they_are_given_up():
     scene, job, early = filled_before_its_cut_counts()
+    scene.until(lambda: not scene.record(job).is_live)  # or the new leader would cut the parked ranks again
     scene.elect(force=True)
     scene.hold_back_counts = False
     scene.settle()
