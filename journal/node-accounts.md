@@ -19,6 +19,9 @@ asked for and does not use. With no limit it is what it has used at its peak, or
 Those were weighed, and not built. A recall seals the buffer against growth and truncates it. So a copy that is under way stops, and a read fails and never gives zeros.
 While the ranks are parked, they are then read directly. Afterwards the cut is given up.
 
+The first cushion was a quarter of a small job, and at most 256 MB. In a real control group, the oracle (`tests/pilot/test_memory_at_random.py`) then saw no kill, but in about one seed in eight a cut was given
+up, since the proxy's own chunks and windows had used the cushion. It now covers those, a cut is given up only once a claim itself is in danger, and nothing is lent for two minutes after that.
+
 **Cost.** A job that asks for all of a node's memory gets no buffers, however little it uses, and its ranks stand still until their changed pages are stored.
 
 **Left.** A job without a limit that grows past its peak and past a quarter of its size, faster than the watch frees buffers, can still be killed. The chunks on their way to

@@ -79,9 +79,9 @@ async def assert_is_sound(job):
 
 async def test_jobs_that_are_cut_at_once_do_not_count_on_the_same_memory(node):
     jobs = [await node.start(60, asked_mb=70) for _ in range(4)]
-    node.size_bytes = 450 * MB
+    node.size_bytes = 660 * MB
     cuts = await asyncio.gather(*map(freeze, jobs))
-    assert 40 * MB < node.buffers_bytes() < node.size_bytes - 4 * 70 * MB
+    assert 40 * MB < node.buffers_bytes() < 140 * MB
     for job, frozen in zip(jobs, cuts, strict=True):
         await frozen.store(job.store)
     await assert_is_sound(jobs[-1])
@@ -91,11 +91,11 @@ async def test_jobs_that_are_cut_at_once_do_not_count_on_the_same_memory(node):
 @pytest.mark.parametrize("claim", [{"asked_mb": 160}, {"peak_mb": 100}], ids=["asked", "peak"])
 async def test_a_buffer_leaves_free_what_a_job_has_asked_for_or_has_used_before(node, whose, claim):
     job = await node.start(50, **claim)
-    node.size_bytes = 200 * MB
+    node.size_bytes = 245 * MB
     if whose != "own":
-        job, node.size_bytes = await node.start(50, asked_mb=60), 275 * MB
+        job, node.size_bytes = await node.start(50, asked_mb=60), 365 * MB
     frozen = await freeze(job)
-    assert node.spare_bytes() > 100 * MB and node.buffers_bytes() > 5 * MB
+    assert 5 * MB < node.buffers_bytes() < 40 * MB
     await frozen.store(job.store)
     await assert_is_sound(job)
 

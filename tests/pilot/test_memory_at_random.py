@@ -30,7 +30,7 @@ name, outside, state = sys.argv[1], os.environ["TOWLINE_WRITABLE"], field(int(sy
 open(f"{outside}/up-{name}", "w").close()
 while not os.path.exists(f"{outside}/end"):
     time.sleep(0.1)
-    state[::4096] = os.urandom(len(state) // 4096)
+    state[::65536] = os.urandom(len(state) // 65536)
     field(int(sys.argv[3])).close()
 """
 

@@ -22,8 +22,9 @@ from towline.pilot import memory
 
 # Of what a job without a limit uses. It has a claim on the first, and a cut is given up for the second.
 _GROWTH_SHARE, _LEAST_GROWTH_SHARE = 1 / 2, 1 / 4
-# So much of what the jobs use stays free beyond their claims, for the proxy's work on a cut. A recall comes at half.
-_CUSHION_SHARE, _SMALL_JOBS_SHARE, _MOST_FOR_SMALL_JOBS_BYTES = 1 / 16, 1 / 4, 256 << 20
+# Beyond the claims, a loan leaves free a share of what the jobs use, and room for the chunks on their way to a store.
+_CUSHION_SHARE, _MOST_ON_THEIR_WAY_BYTES = 1 / 16, 768 << 20
+_NO_LOANS_AFTER_FAILED_CUT_S = 120.0  # so that the next try is not given up too
 _FASTEST_GROWTH_BYTES_S = 4e9  # of one process
 _SHORTEST_POLL_S, _LONGEST_POLL_S, _COUNT_EVERY_S = 0.005, 0.25, 2.0
 
@@ -52,7 +53,7 @@ class _Claims(NamedTuple):
 
     @property
     def cushion_bytes(self) -> float:
-        return _CUSHION_SHARE * self.used_bytes + min(_SMALL_JOBS_SHARE * self.used_bytes, _MOST_FOR_SMALL_JOBS_BYTES)
+        return _CUSHION_SHARE * self.used_bytes + min(self.used_bytes, _MOST_ON_THEIR_WAY_BYTES)
 
 
 class NodeMemory:
@@ -63,7 +64,7 @@ class NodeMemory:
         self.lock = threading.RLock()  # held from the look at `lendable_bytes` until the loans are made
         self._jobs: list[JobMemory] = []
         self._loans = weakref.WeakSet[Loan]()
-        self._claims, self._counted_s = _Claims(), 0.0
+        self._claims, self._counted_s, self._lends_from_s = _Claims(), 0.0, 0.0
         self._has_news, self._is_watched = threading.Event(), False
 
     @contextlib.contextmanager
@@ -113,6 +114,8 @@ class NodeMemory:
             return [loan for loan in self._loans if not loan.is_recalled]
 
     def lendable_bytes(self) -> int:
+        if now_s() < self._lends_from_s:
+            return 0
         promised_bytes, claims = sum(loan.unallocated_bytes for loan in self._lent()), self._count()
         return int(self._spare_bytes() - promised_bytes - claims.size_bytes - claims.cushion_bytes)
 
@@ -141,20 +144,31 @@ class NodeMemory:
         if now_s() > self._counted_s + _COUNT_EVERY_S or self._slack_bytes() < 0:  # a job may only have used its claim
             self._count()
         if (slack_bytes := self._slack_bytes()) < 0:
-            with self.lock:
-                loans = [loan for loan in self._lent() if not loan.is_in_use] or self._lent()
-                for loan in loans:
-                    loan.is_recalled = True
-            for loan in loans:
-                loan.empty()
+            self._recall(-slack_bytes)
         growing = min(max(self._claims.processes, 1), os.cpu_count() or 1)
         return min(max(slack_bytes / growing / _FASTEST_GROWTH_BYTES_S, _SHORTEST_POLL_S), _LONGEST_POLL_S)
+
+    def _recall(self, lacking_bytes: float) -> None:
+        """All that are only being kept. If there are none, those of as few cuts as will do."""
+        with self.lock:
+            if not (loans := [loan for loan in self._lent() if not loan.is_in_use]):
+                self._lends_from_s = now_s() + _NO_LOANS_AFTER_FAILED_CUT_S
+                sizes = {loan: loan.used_bytes + loan.unallocated_bytes for loan in self._lent()}
+                while sizes and lacking_bytes > 0:
+                    loans.append(largest := max(sizes, key=sizes.__getitem__))
+                    lacking_bytes -= sizes.pop(largest)
+            for loan in loans:
+                loan.is_recalled = True
+        for loan in loans:
+            loan.empty()
 
     def _slack_bytes(self) -> float:
         """Until the next recall. The spare memory is read first, so that what is allocated meanwhile counts once."""
         free_bytes, loans, claims = self._spare_bytes(), self._lent(), self._claims
-        claimed_bytes = claims.least_bytes if all(loan.is_in_use for loan in loans) else claims.size_bytes
-        return free_bytes - sum(loan.unallocated_bytes for loan in loans) - claimed_bytes - claims.cushion_bytes / 2
+        needed_bytes = claims.size_bytes + claims.cushion_bytes / 2
+        if all(loan.is_in_use for loan in loans):
+            needed_bytes = claims.least_bytes + _CUSHION_SHARE / 2 * claims.used_bytes
+        return free_bytes - sum(loan.unallocated_bytes for loan in loans) - needed_bytes
 
 
 class JobMemory:
