@@ -105,6 +105,15 @@ static void note_copied(struct copied *old, off_t at, long bytes) {
     old->sum = add_to_sum(at ? old->sum : 0, bytes);
 }
 
+/* What a file holds when the script begins to append to it is the output of earlier jobs. */
+static void pass_over_old(int reader, struct copied *old) {
+    struct stat file;
+    if (fstat(reader, &file) || !S_ISREG(file.st_mode)) return;
+    off_t at = 0;
+    for (long bytes; at < file.st_size && (bytes = read(reader, data, sizeof data)) > 0; at += bytes)
+        note_copied(old, at, bytes);
+}
+
 static void copy_news(const int readers[3], int compares_all) {
     struct stat file;
     for (int to = 1; to < 3; to++) {
@@ -132,6 +141,7 @@ int main(int argc, char **argv) {
         int is_joined = fd == 2 && !strcmp(names[1], names[2]);
         if (*names[fd]) files[fd] = is_joined ? files[1] : open_file(names[fd], fd ? atoi(argv[FLAGS]) : O_RDONLY);
         if (*names[fd] && fd && !is_joined) readers[fd] = open_file(names[fd], O_RDONLY);
+        if (readers[fd]) pass_over_old(readers[fd], &copied[fd]);
     }
     sigfillset(&all);
     sigprocmask(SIG_BLOCK, &all, &usual); /* the script may signal its whole group */
