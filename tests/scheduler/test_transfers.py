@@ -381,3 +381,34 @@ def test_a_job_whose_last_cut_was_whole_tries_twice_to_make_way_near_a_quota(wri
         count_after(400)
     assert [order.stay_parked for order in only(CutJob, bench.orders)] == [False] + [True] * len(written_gb)
     assert bool(only(StopJob, bench.orders)) == makes_way
+
+
+def test_sites_name_slow_storage_as_the_limit_and_ask_for_no_faster_link(monkeypatch):
+    said = []
+
+    class Watched(simulator.POLICIES["towline"]):
+        def decide(self, now_s):
+            said.extend((name, text) for name in "ab" if now_s > 300 and (text := self.bottleneck(now_s, name)))
+            return super().decide(now_s)
+
+    monkeypatch.setitem(simulator.POLICIES, "towline", Watched)
+    a, b = (traces.site(name, 3, wall_s=90, wait_s=(1, 2)) for name in "ab")
+    simulate(trace([a | {"storage_bytes_s": 3e6}, b], [member(n, 4, 600, state_bytes_per_rank=5e6) for n in range(6)]))
+    assert not [text for _, text in said if "faster link" in text]
+    assert any(name == "a" and "its storage (3 MB/s) holds up the checkpoints" in text for name, text in said)
+    assert any(name == "b" and "the storage of a is the limit" in text for name, text in said)
+
+
+def test_sites_give_the_rate_that_a_link_has_now_and_not_its_best():
+    bench = Bench(a=site(node_limit=8), b=site(node_limit=8))
+    bench.tell(bench.running("a", "1"))
+    bench.submit("1", 1, state_bytes=30e6, checkpoint_every_s=60)
+    bench.tell(events.JobStarted(job="1"))
+    for copy_s in [3] * 3 + [15] * 10:
+        cut = next(cut for _ in range(10_000) for cut in only(CutJob, bench.wait(1)))
+        bench.tell(events.CutStored(job="1", cut=cut.request, sites=["a"], size_bytes=30_000_000, pause_s=0.1))
+        bench.wait(copy_s)
+        bench.tell(events.CutCommitted(job="1", cut=cut.request, sites=["a", "b"]))
+    state = bench.scheduler.state
+    state.sites["a"].jobs_awaiting_uplink = state.sites["a"].jobs_seen
+    assert "leave it at 2 MB/s;" in bench.scheduler.bottleneck(bench.now_s, "a")

@@ -6,7 +6,7 @@ from collections import Counter
 from towline.scheduler import costs, stuck_cuts
 from towline.scheduler.estimates import Bandwidth
 from towline.scheduler.legs import is_inside_leg
-from towline.scheduler.sites import Site
+from towline.scheduler.sites import Link, Site
 from towline.scheduler.state import State
 from towline.scheduler.wording import duration, rate
 
@@ -14,6 +14,7 @@ TELLING_SHARE = 0.02  # an uplink or a queue is reported once jobs wait for it f
 TELLING_PATIENCES = 4  # and a queue only once their waits add up to so long
 LATE = 2  # storage is reported once unsaved work is this many times the jobs' interval between cuts
 NEARLY_FULL = 0.1
+NEAR, FAR_SLOWER = 2, 10  # beside cuts and restores, copies may get only a tenth of what storage can do
 
 
 def review(state: State) -> None:
@@ -48,15 +49,22 @@ def at(state: State, site: Site) -> list[str]:
         found.append(f"{speed} can keep only {site.most_slots:.0f} of its {site.slot_limit} slots saved; {help_}")
     elif storage.writes and unsaved_s > LATE * sum(job.cuts.interval_s for job in running) > 0:
         found.append(f"{speed} is so busy that a lost pilot undoes {duration(unsaved_s / len(running))}; {help_}")
-    if site.jobs_awaiting_uplink > TELLING_SHARE * site.jobs_seen > 0:
+    if _awaits_copies(site):
         share = site.jobs_awaiting_uplink / site.jobs_seen
         is_stated = any(link.stated_bytes_s for link in site.links.values())
-        shown = _known_rate(costs.outflow_bytes_s(site), site.outflow, is_stated=is_stated)
+        bytes_s = min(costs.outflow_bytes_s(site), _recent_outflow_bytes_s(site))
+        shown = _known_rate(bytes_s, site.outflow, is_stated=is_stated)
+        remedy = "a faster link or longer wall limits would help"
+        if slow := _slow_storage_for(site):
+            remedy = f"the storage of {' and '.join(each.name for each in slow)} is the limit"
         found.append(
-            f"its jobs stand still for {share:.0%} of their time while checkpoints leave it"
-            f"{shown and f' at {shown}'}; "
-            "a faster link or longer wall limits would help"
+            f"its jobs stand still for {share:.0%} of their time while checkpoints leave it{shown and f' at {shown}'};"
+            f" {remedy}"
         )
+    if held_up := [
+        each.name for each in state.sites.values() if _awaits_copies(each) and site in _slow_storage_for(each)
+    ]:
+        found.append(f"{speed} holds up the checkpoints that leave {' and '.join(held_up)}; {help_}")
     if site.awaited_slots_s > max(TELLING_SHARE * site.ran_s, TELLING_PATIENCES * state.timing.patience_s):
         share = site.awaited_slots_s / (site.awaited_slots_s + site.ran_s)
         found.append(
@@ -67,6 +75,40 @@ def at(state: State, site: Site) -> list[str]:
         full = min(1 - storage.spare_bytes / storage.quota_bytes, 1.0)
         found.append(f"its storage is {full:.0%} full, so cuts wait for room; {_more_room(site)} would help")
     return found
+
+
+def _recent_outflow_bytes_s(site: Site) -> float:
+    """Of its last copies, over the time in which any was under way. Small ones never lower the planner's estimate."""
+    busy_s, until_s = 0.0, -math.inf
+    for began_s, ended_s, _ in sorted(site.last_copies):
+        busy_s, until_s = busy_s + max(0.0, ended_s - max(began_s, until_s)), max(until_s, ended_s)
+    return sum(size_bytes for _, _, size_bytes in site.last_copies) / busy_s if busy_s else math.inf
+
+
+def _awaits_copies(site: Site) -> bool:
+    return site.jobs_awaiting_uplink > TELLING_SHARE * site.jobs_seen > 0
+
+
+def _slow_storage_for(site: Site) -> list[Site]:
+    """The sites whose storage, and not a link, holds up the copies that leave this one.
+
+    A copy is no faster than the storage at either end, so a link's measured rate alone proves nothing.
+    """
+    links = [link for target, link in site.links.items() if target.storage.writable]
+    seen_bytes_s = _recent_outflow_bytes_s(site) if site.last_copies else 0.0
+
+    def is_slow(end: Site, other: Site, link: Link) -> bool:
+        if end.config.storage_bytes_s or end.storage.bandwidth.was_the_limit:
+            bytes_s = end.storage.bytes_s
+        else:  # only the same jobs' cuts at the other end show that small writes can be faster
+            bytes_s = end.storage.bandwidth.least_bytes_s or math.inf
+            bytes_s = bytes_s if FAR_SLOWER * bytes_s < other.storage.bandwidth.least_bytes_s else math.inf
+        is_near = bytes_s < (FAR_SLOWER if FAR_SLOWER * bytes_s < other.storage.bytes_s else NEAR) * seen_bytes_s
+        return is_near and bytes_s < (link.stated_bytes_s or math.inf)
+
+    if links and all(is_slow(site, link.target, link) for link in links):
+        return [site]
+    return [link.target for link in links] if all(is_slow(link.target, site, link) for link in links) else []
 
 
 def _known_rate(believed_bytes_s: float, bandwidth: Bandwidth, *, is_stated: bool) -> str:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+from collections import deque
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
@@ -29,6 +30,7 @@ CONGESTED = 0.08  # a site is, if its jobs stand still for its uplink for this s
 SHORT_S = 1.0  # a copy this short holds nothing up
 SMALL_CUTS_AT_ONCE = 16
 TEST_S = 10.0  # a site's first cuts load its storage for about so long
+COPIES_SHOWN = 8  # whose rate `sites` gives
 DAY_S = 86400.0
 
 
@@ -122,6 +124,7 @@ class Site:
         self.links_in: list[Link] = []
         self.uplink_bytes_s = config.uplink_bytes_s or math.inf  # as believed, each way
         self.outflow, self.inflow = Bandwidth(), Bandwidth()
+        self.last_copies = deque[tuple[float, float, float]](maxlen=COPIES_SHOWN)  # each one's start, end and size
         self.unplanned_bytes_s = 0.0  # of cuts that must be copied because pilots are lost
         self.link_queue_s = 0.0  # how long the copies would take that stopped jobs queue for
         self.jobs_awaiting_uplink = self.jobs_seen = 0.0  # sums over recent ticks

@@ -8,4 +8,6 @@ def duration(seconds: float) -> str:
 
 
 def rate(bytes_s: float) -> str:
+    if bytes_s < 1e6:
+        return f"{bytes_s / 1e3:.0f} kB/s"
     return f"{bytes_s / 1e9:.1f} GB/s" if bytes_s >= 1e9 else f"{bytes_s / 1e6:.0f} MB/s"

@@ -54,6 +54,7 @@ def copied(state: State, job: Job, cut: Cut, holders: list[Site]) -> None:
     if not cut.was_interrupted and (copy := link.copies.get(cut)) and not _carries_messages(link):
         for bandwidth in link.bandwidth, link.source.outflow, link.target.inflow:
             bandwidth.finished(copy.began_s, state.now_s, size_bytes)
+        link.source.last_copies.append((copy.began_s, state.now_s, size_bytes))
         believe_links(state)
 
 
