@@ -8,6 +8,7 @@ import subprocess
 
 import pytest
 
+from tests.client.played import shell
 from tests.support.command import TOWLINE
 from towline.cli.late_inputs import note_missed_inputs
 from towline.client import Client, Refusal
@@ -102,3 +103,24 @@ def test_a_completed_job_that_cannot_be_checked_does_not_pass(towline, monkeypat
     with Client(towline.home) as client:
         assert note_missed_inputs(client, client.wait([job]), since=1.0) == fails
     assert (f"job {job} has completed, but could not be checked" in capsys.readouterr().err) == fails
+
+
+def test_a_late_file_is_named_however_it_came_and_whatever_the_job_then_wrote(towline, tmp_path):
+    def submit(script):
+        command = "sh", "-c", f"until [ -e {tmp_path}/gate/go ]; do sleep 0.05; done; {script}"
+        return towline("submit", "-n", 1, "--env", f"TOWLINE_WRITABLE={tmp_path}/gate", "--", *command).stdout.strip()
+
+    shell(tmp_path, "mkdir -p gate download/2020 project; echo 5 | tee download/2020/today project/today")
+    late = {
+        "restart": submit("[ -e restart ] || echo 1 >restart"),
+        "obs/2020/today": submit("cat obs/2020/today || true"),
+        "forcing/today": submit("cat forcing/today || true"),
+    }
+    sound = submit("[ -e flag ] || echo set >flag; [ -d out ] || mkdir out; cat obs/other || true")
+    shell(towline.cwd, "echo 100 >restart; echo set >flag; mkdir out; mv ../download obs; ln -s ../project forcing")
+    (tmp_path / "gate/go").touch()
+    towline("wait", sound)
+    for name, job in late.items():
+        assert f"looked for {towline.cwd / name} and" in towline("wait", job, status=1).stderr
+    again = towline("rerun", late["restart"]).stdout.strip()
+    assert "Only a new submission takes new files" in towline("wait", again, status=1).stderr

@@ -1,12 +1,14 @@
 """Jobs that the record of rivals must let pass."""
 
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
 from tests.client.played import played
 from tests.client.test_marks import fetch, status_of
 from towline.client.fetching.contents import Contents
+from towline.client.forerunners import forerunners_of
 from towline.client.stale.job_uses import JobUses
 from towline.client.stale.rivals import Rivals
 from towline.protocol.jobs import Stored
@@ -18,12 +20,15 @@ from towline.store.tree_namespace import Namespace
 
 async def finding_on_last(*jobs, follows=lambda id: (), **fields):
     session = SimpleNamespace(store=SimpleNamespace(reader=lambda _: jobs[-1].store))
+    session.leader = SimpleNamespace(call=AsyncMock(return_value={}))
     stored = Stored(root="", sites=[])
     with Rivals.open() as rivals:
         for job in jobs:
             status = status_of(job, inputs=stored, snapshot=stored, **(fields if job is jobs[-1] else {}))
             output = job.versions[-1]
-            rivals.add(JobUses(status, job.inputs, output, Namespace(job.inputs), Namespace(output), set()), 0.0)
+            earlier = (await forerunners_of(session, status, job.inputs)).ids
+            trees = job.inputs, output, Namespace(job.inputs), Namespace(output)
+            rivals.add(JobUses(status, *trees, set(), earlier), 0.0)
             rivals.note_ancestors(status.id, follows)
             finding = await rivals.judge(session, status.id)
     return finding

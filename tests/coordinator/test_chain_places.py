@@ -117,6 +117,12 @@ def test_a_side_job_that_submits_another_is_not_the_next_leg(jobs, state):
     assert ids(Chains(jobs).heirs_of(first)) == [first.id, last.id]
 
 
+def test_two_jobs_are_not_alike_for_having_no_script_file(jobs):
+    post = jobs.add("wrap", jobs.add("gyre"), script="a/wrap")
+    jobs.add("wrap", post, script="b/wrap")
+    assert jobs.rows() == ["gyre completed"]
+
+
 def test_a_spin_up_passes_its_files_to_the_job_that_goes_on_and_at_last_to_a_lone_one(jobs):
     first = jobs.add("spin", script="spin.sh")
     jobs.add("plot", first, script="plot.sh")

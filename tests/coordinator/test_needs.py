@@ -111,3 +111,12 @@ def test_a_job_that_was_placed_but_has_saved_nothing_passes_on_its_inputs(monkey
     follower, orders = follower_of(scene, job, monkeypatch)
     scene.until(lambda: orders or scene.record(follower).outcome)
     assert [(each.run.job, each.result) for each in orders[0].followed] == [(int(job), None)]
+
+
+def test_a_job_is_not_said_to_wait_for_one_that_has_completed():
+    scene = Scene()
+    short, long = scene.submit(steps=5), scene.submit(steps=10**6)
+    job = scene.submit(steps=10, needs=(short, long))
+    scene.until(lambda: scene.status(short).state == "completed")
+    scene.wait(3)
+    assert scene.status(job).reason == f"it waits for job {long} to complete"

@@ -13,7 +13,7 @@ from towline.coordinator.state.table import TableWithArchive
 from towline.protocol import api, orders
 from towline.protocol.base import Refusal
 from towline.protocol.identity import Identity
-from towline.protocol.jobs import DatasetUse
+from towline.protocol.jobs import WRITABLE_VARIABLE, DatasetUse
 from towline.protocol.queue_calls import CALLER, SubmitCall, alias_of, pack
 from towline.protocol.queue_job import QueueJob
 
@@ -188,3 +188,21 @@ def test_a_reruns_calls_repeat_only_the_jobs_that_were_asked_for_alike(scene):
     scene.ask(api.Cancel(ids=["18"])), scene.wait(3), scene.ask(api.Remove(ids=["18"]))
     tables = run_caller(scene, *scene.ask(api.Rerun(key="fifth", ids=["2"]), user))
     assert [tables.jobs[job].rerun_of for job in ("21", "22")] == [[], ["19"]]
+
+
+def test_a_next_leg_passes_over_a_site_that_has_been_retired(scene):
+    scene.users[0].specs[0] = replace(scene.users[0].specs[0], sites=["gone", "b"])
+    call(scene)
+    tables = run_caller(scene)
+    assert tables.specs["3"].sites == ["b"] and "no site" not in scene.status("3").reason
+
+
+@pytest.mark.parametrize("folders", [{}, {WRITABLE_VARIABLE: "/other"}])
+def test_a_next_leg_predates_the_fence_as_its_submitter_does_unless_it_names_other_folders(scene, folders):
+    spec = scene.users[0].specs[0]
+    scene.users[0].specs[0] = replace(spec, env=spec.env | folders)
+    call(scene)
+    caller = scene.submit(steps=30)
+    scene.find_leader(None).state.tables.meta.fenced_from_job = 3
+    tables = run_caller(scene, caller)
+    assert tables.jobs["3"].predates_fence(tables.meta) == (not folders)

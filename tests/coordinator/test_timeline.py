@@ -15,7 +15,7 @@ from towline.protocol.base import Refusal
 from towline.protocol.ensembles import by_submission, summarise
 from towline.protocol.jobs import JobStatus
 from towline.protocol.legs import Legs
-from towline.protocol.progress import TimeSpent
+from towline.protocol.progress import LastOutput, TimeSpent
 
 
 def timeline(scene):
@@ -225,3 +225,16 @@ def test_the_estimate_stays_while_a_member_moves():
 def test_the_estimate_stands_still_while_the_members_are_cut_off():
     paused = working(1, 40, "paused", "outage", time_s=100, running_since_at=900)
     assert summarise([paused], 950).ends_in_s == summarise([paused], 990).ends_in_s == 60
+
+
+def test_a_silent_member_leads_nobody_and_leaves_the_end_unknown():
+    def printing(number, work_s, silent_s):
+        job = working(number, work_s, time_s=1000, last_output=LastOutput("", 0, silent_s, silent_s))
+        job.spent.now_for_s = 2  # all have just moved
+        return job
+
+    sound = [printing(1, 100, 1), printing(2, 100, 1)]
+    ensemble = summarise([*sound, printing(3, 200, 150)], 0)
+    assert [(lag.job, lag.silent_s) for lag in ensemble.behind] == [("3", 150)] and ensemble.ends_in_s is None
+    assert summarise([*sound, working(3, 100, now="stuck", time_s=1000)], 0).ends_in_s is None
+    assert summarise(sound, 0).ends_in_s == 900

@@ -203,3 +203,22 @@ def test_a_job_that_saved_itself_while_no_leader_saw_it_counts_that_outage_as_no
     scene.until(lambda: len(scene.record(job).incarnations) > 1, 600, step_s=0.5)
     assert "saved itself" in scene.story(job)
     assert spent(scene, job).work_s < work_s + 3 * PATIENT.lease_s + 10 and spent(scene, job).lost_s["outage"] > 60
+
+
+@pytest.mark.parametrize("pause", ["outage", "hold"])
+def test_a_pause_neither_ends_a_silence_nor_counts_in_it(pause):
+    scene = Scene(sites="abcd", compute="d", replicas=3, timing=PATIENT)
+    job = running(scene)
+    scene.wait(50)
+    report(scene, job, orders.LastPrinted, line=PrintedLine(scene.record(job).incarnation.started_at + 10, "polling"))
+    if pause == "outage":
+        scene.faults.strike("site_cut_off", "d", 60)
+    else:
+        scene.ask(api.Steer(action="hold", ids=[job]))
+    scene.wait(60)
+    scene.ask(api.Steer(action="release", ids=[job]))
+    scene.until(lambda: spent(scene, job).now == "work")
+    scene.wait(5)
+    status = scene.status(job)
+    assert status.last_output.age_s > 100 and status.spent.work_s < 70
+    assert status.last_output.silent_s == pytest.approx(status.spent.work_s - 10, abs=2)

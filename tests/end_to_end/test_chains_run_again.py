@@ -258,7 +258,8 @@ def test_a_legs_files_are_older_than_a_deadline_that_the_leg_before_has_set(me):
     assert printed(me, two) == ["deadline", "now"]
 
 
-def test_the_last_leg_of_a_rerun_does_not_add_the_first_legs_lines_again(me, tmp_path):
+@pytest.mark.parametrize("is_edited", [False, True])
+def test_the_last_leg_of_a_rerun_does_not_add_the_first_legs_lines_again(me, tmp_path, is_edited):
     (table := me.cwd / "table").write_text("head\n")
     scripts(me, one="echo one >>table; sbatch two", two=f"echo began; {WAIT}; rm gate; echo two >>table")
     me("wait", "--no-chain", one := int(me("submit", "one").stdout)), me("fetch", "--no-chain", one, ".")
@@ -266,8 +267,10 @@ def test_the_last_leg_of_a_rerun_does_not_add_the_first_legs_lines_again(me, tmp
     for two in (one + 1, one + 3):
         began(me, two), open_gate(me, tmp_path, two), me("wait", "--no-chain", two)
     me("fetch", "--no-chain", one + 1, ".", "--exclude", "table")
-    assert "another try" in me("fetch", "--no-chain", one + 3, ".", status=1).stderr
-    me("fetch", "--no-chain", one + 3, ".", "--replace")
+    if is_edited:
+        table.write_text(table.read_text() + "mine\n")
+        assert "another try" in me("fetch", "--no-chain", one + 3, ".", status=1).stderr
+    me("fetch", "--no-chain", one + 3, ".", *["--replace"] * is_edited)
     assert table.read_text().split() == ["head", "one", "two"]
 
 

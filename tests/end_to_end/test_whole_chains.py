@@ -8,6 +8,7 @@ import pytest
 
 from tests.client.played import files_in
 from tests.end_to_end.test_directives import completed, me, write  # noqa: F401
+from tests.end_to_end.test_stand_ins import sh  # noqa: F401
 from tests.support.command import (
     TOWLINE,
     shared_home,  # noqa: F401
@@ -113,7 +114,8 @@ def test_a_later_failure_is_named_by_each_command_and_counts_after_its_removal(m
     )
     wait_until((gates / "ready").exists, 300)
     second, never_ran = chain_of(me, first)
-    assert f"towline cancel {second}" in me("cancel", first).stderr
+    for command in ("cancel", "hold"):
+        assert f"towline {command} {second}" in me(command, first, status=1).stderr
     (gates / "go").touch()
     me("wait", first, status=1)
     assert f"job {never_ran} of the chain has failed" in me("fetch", first, tmp_path / "out").stderr
@@ -140,3 +142,81 @@ def test_a_followed_chain_ends_as_its_last_leg_has_left_it(me, tmp_path, place):
             fetch.kill()
     (me.cwd / place / "job.slurm").unlink()
     assert files_in(me.cwd / place) == {"restart3": "3", "table": "1 2 3"}
+
+
+def test_run_prints_each_line_of_a_shared_log_once(me):  # noqa: F811
+    leg = "echo year $1; [ $1 = 3 ] || sbatch -Q job.slurm $(($1 + 1))"
+    write(me, f"#!/bin/sh\n#SBATCH -n 1 --open-mode=append -o log\n{leg}")
+    (me.cwd / "log").write_text("year 0\n")
+    assert me("run", "job.slurm", 1).stdout == "year 1\nyear 2\nyear 3\n"
+    assert (me.cwd / "log").read_text() == "year 0\nyear 1\nyear 2\nyear 3\n"
+
+
+def test_a_folder_passes_from_a_legs_first_try_and_what_that_submitted_to_its_rerun(me, tmp_path):  # noqa: F811
+    (gates := tmp_path / "gates").mkdir()
+    leg = f"echo $1 $(ls {gates}) >year; [ $1 = 3 ] || [ $1$(ls {gates}) = 2last ] || sbatch job.slurm $(($1 + 1))"
+    write(me, f"#!/bin/sh\n#SBATCH -n 1 -o /dev/null\n{leg}")
+    firsts = me("submit", "--array", "1-2", "--env", f"TOWLINE_WRITABLE={gates}", "job.slurm", 1).stdout.split()
+    me("wait", *firsts)
+    me("fetch", *firsts, results := tmp_path / "results")
+    (gates / "last").touch()
+    me("wait", me("rerun", chain_of(me, firsts[1])[0]).stdout.strip())
+    assert "chain" not in me("fetch", *firsts, results).stderr
+    assert {name: text for name, text in files_in(results).items() if "year" in name} == {
+        "1/year": "3",
+        "2/year": "2 last",
+    }
+
+
+def test_the_stand_ins_do_not_take_a_first_trys_file_for_the_users(me, sh, tmp_path):  # noqa: F811
+    leg = f"echo $(($(cat year) + 1)) >year; [ $1 = 2 ] && exec ls {tmp_path}/mended; sbatch job.slurm 2"
+    write(me, f"#!/bin/sh\n#SBATCH -n 1\n{leg}")
+    first = sh("echo 0 >year; sbatch --parsable job.slurm 1")
+    me("wait", first, status=1)
+    wait_until(lambda: not sh("squeue -h") and (me.cwd / "year").read_text() == "2\n", 300)
+    (tmp_path / "mended").touch()
+    me("wait", again := me("rerun", *chain_of(me, first)).stdout.strip())
+    wait_until(lambda: not sh("squeue -h"), 300)
+    assert sh(f"sacct -X -n -o state -j {again}") == "COMPLETED"
+
+
+def test_an_analysis_gets_each_members_last_leg_or_fails_with_it(me):  # noqa: F811
+    leg = "echo $1 >year; [ $1.$TOWLINE_MEMBER != 2.3 ] || exit 1; [ $1 = 3 ] || sbatch job.slurm $(($1 + 1))"
+    write(me, f"#!/bin/sh\n#SBATCH -n 1 -o /dev/null\n{leg}")
+    firsts = me("submit", "--array", "1-3", "job.slurm", 1).stdout.split()
+
+    def analysis(members, *options):
+        taken = "--input-from", f"{as_ranges(members)}:year:m{{from}}"
+        return me("submit", *taken, *options, "-n", 1, "--", "sh", "-c", "cat m*/year").stdout.strip()
+
+    sound, broken, tolerant = analysis(firsts[:2]), analysis(firsts), analysis(firsts, "--needs-at-least", 2)
+    for job in (sound, tolerant):
+        me("wait", job)
+        assert me("logs", job).stdout == "3\n3\n"
+    assert f"it needs job {chain_of(me, firsts[2])[0]}, which failed" in me("wait", broken, status=1).stderr
+
+
+def test_a_leg_replaces_what_an_earlier_one_has_made_whichever_job_brought_it(me, tmp_path):  # noqa: F811
+    side = "sbatch -o /dev/null -J post --wrap 'sbatch -o /dev/null -J tape --wrap :'"
+    first, gates = submit_gated(me, tmp_path, f"echo $1 >year; [ $1 = 2 ] && gate || {{ sbatch job.slurm 2; {side}; }}")
+    wait_until(lambda: len(chain_of(me, first)) == 3, 300)
+    me("wait", tape := chain_of(me, first)[-1])
+    me("fetch", tape, ".")
+    (gates / "go").touch()
+    me("wait", first)
+    assert f"Fetch job {chain_of(me, first)[0]} there" in me("fetch", "--no-chain", first, ".", status=1).stderr
+    me("fetch", first, ".")
+    assert {path.name: path.read_text() for path in me.cwd.glob("year*")} == {"year": "2\n"}
+
+
+def test_a_folder_gets_its_first_mode_back_from_a_later_leg(me, tmp_path):  # noqa: F811
+    (me.cwd / "out").mkdir()
+    (me.cwd / "out").chmod(0o755)
+    script = "case $1 in 1) chmod 700 out;; 2) gate; chmod 755 out;; 3) exit;; esac; sbatch job.slurm $(($1 + 1))"
+    first, gates = submit_gated(me, tmp_path, script)
+    wait_until((gates / "ready").exists, 300)
+    me("fetch", first, ".")
+    (gates / "go").touch()
+    me("wait", first)
+    me("fetch", first, ".")
+    assert (me.cwd / "out").stat().st_mode & 0o777 == 0o755

@@ -19,7 +19,7 @@ class Command:
 
     def __call__(self, *words, status=0, input="", **env):
         done = run_patiently([self.program, *map(str, words)], 200, input, cwd=self.cwd, env={**self.env, **env})
-        assert done.returncode == status, f"towline {words} gave {done.returncode}:\n{done.stderr}"
+        assert status in (None, done.returncode), f"towline {words} gave {done.returncode}:\n{done.stderr}"
         assert "Traceback" not in done.stderr
         return done
 

@@ -25,7 +25,8 @@ def member(number, state="running", now="work", reason=None, silent_s=4, text="d
         submitted_at=SUBMITTED_AT,
         ended_at=None if now is not None else SUBMITTED_AT + AGE_S,
         spent=TimeSpent(AGE_S, AGE_S - sum(lost_s.values()), lost_s, now, 2400),
-        last_output=text and LastOutput(text, SUBMITTED_AT + AGE_S - silent_s, silent_s),
+        last_output=text
+        and LastOutput(text, SUBMITTED_AT + AGE_S - silent_s, silent_s, silent_s if now == "work" else 4),
     )
 
 

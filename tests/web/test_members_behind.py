@@ -91,6 +91,20 @@ def test_a_chain_has_one_row_which_goes_by_its_first_legs_id_too(shown):
         assert {row[0] for row in filtered(shown, text)} == expected, text
 
 
+def test_the_jobs_keep_their_columns_on_a_laptops_screen(shown):
+    metrics = {"width": 1280, "height": 800, "deviceScaleFactor": 1, "mobile": False}
+    shown.browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+    wait_until(lambda: shown.run("return innerWidth") == 1280)
+    assert len(filtered(shown, "member 12,40,137,200")) == 4
+    assert not shown.run("return document.getElementById('jobs').parentNode.classList.contains('cards')")
+
+
+def test_a_loss_of_under_a_second_is_not_listed(shown):
+    shown.timeline = timeline_of([members.member(1, redone=0.7), members.member(2)])
+    wait_until(lambda: len(shown.rows("jobs")) == 2)
+    assert "rolled back" not in shown.text("uses") and "queued" in shown.text("uses")
+
+
 def test_no_cell_leaves_the_screen_or_is_clipped_at_any_width_with_a_long_name(shown):
     jobs = members.ensemble()
     for job in jobs:

@@ -155,6 +155,7 @@ def test_a_site_that_is_cut_off_and_a_page_that_is_stale_say_so_on_the_first_scr
     page.run("scrollTo(0, 2000)")
     page.await_refresh()
     assert "kestrel" in page.text("unreachable") and page.is_on_screen("unreachable")
+    assert "once their lease has run out" in page.text("unreachable")
     wait_until(lambda: page.colour_at(700, 30) != before)
     assert page.colour_at(300, 30) == before
     page.answering.clear()

@@ -6,7 +6,9 @@ from collections.abc import Sequence
 
 import click
 
-from towline.cli.common import as_ranges, connect, job_ids, note, progress_bar
+from towline.cli.common import as_ranges, connect, job_ids, jobs_in_words, note, progress_bar
+from towline.client import Client
+from towline.client.chains import unended_after
 from towline.protocol.base import JobId
 from towline.protocol.jobs import ENDED, JobStatus
 
@@ -21,11 +23,10 @@ def checkpoint(ids: list[JobId]) -> None:
     """Take a checkpoint now, and wait until it counts."""
     with connect() as client:
         jobs = client.checkpoint(ids, _note_trouble)
-    for job in jobs:
-        if job.state not in ENDED:
+        for job in (job for job in jobs if job.state not in ENDED):
             saved = f"is saved in checkpoint {job.checkpoints[-1].number}" if job.checkpoint else "has no work to save"
             note(f"job {job.id} {saved}")
-    _exit_if_ended(jobs)
+        _exit_if_ended(client, "checkpoint", jobs)
 
 
 @click.command()
@@ -35,7 +36,7 @@ def hold(ids: list[JobId], takes_all: bool) -> None:
     """Save jobs and free their slots, until they are released."""
     _require_either(ids, takes_all)
     with connect() as client:
-        _exit_if_ended(client.hold(ids or [job.id for job in client.jobs(unended=True)], _note_trouble))
+        _exit_if_ended(client, "hold", client.hold(ids or [job.id for job in client.jobs(unended=True)], _note_trouble))
 
 
 @click.command()
@@ -45,7 +46,9 @@ def release(ids: list[JobId], takes_all: bool) -> None:
     """Let held jobs go on."""
     _require_either(ids, takes_all)
     with connect() as client:
-        _exit_if_ended(client.release(ids or [job.id for job in client.jobs(unended=True) if job.held]))
+        _exit_if_ended(
+            client, "release", client.release(ids or [job.id for job in client.jobs(unended=True) if job.held])
+        )
 
 
 def _require_either(ids: Sequence[JobId], takes_all: bool) -> None:
@@ -59,7 +62,7 @@ def _require_either(ids: Sequence[JobId], takes_all: bool) -> None:
 def priority(ids: list[JobId], to: int) -> None:
     """Change jobs' priority, within your fair share."""
     with connect() as client:
-        _exit_if_ended(client.set_priority(ids, to))
+        _exit_if_ended(client, f"priority --to {to}", client.set_priority(ids, to))
 
 
 @click.command()
@@ -87,9 +90,15 @@ def _note_trouble(job: JobStatus) -> None:
     note(f"job {job.id} is {job.state}: {job.reason}")
 
 
-def _exit_if_ended(jobs: Sequence[JobStatus]) -> None:
-    """Reports the jobs that have already ended, and exits: with 1 if any failed or was cancelled, otherwise with 0."""
+def note_left_alone(command: str, ids: Sequence[JobId]) -> None:
+    if ids:
+        note(f"the chain goes on with {jobs_in_words(ids)}, which you did not name: towline {command} {as_ranges(ids)}")
+
+
+def _exit_if_ended(client: Client, command: str, jobs: Sequence[JobStatus]) -> None:
+    """Reports the jobs that have already ended. It exits with 1 if one did not complete, or if its chain goes on."""
     for state in ("completed", "failed", "cancelled"):
         if ended := [job.id for job in jobs if job.state == state]:
             note(f"{state} already: job{'s' * (len(ended) > 1)} {as_ranges(ended)}")
-    sys.exit(int(any(job.state in ("failed", "cancelled") for job in jobs)))
+    note_left_alone(command, rest := unended_after(client, jobs))
+    sys.exit(int(bool(rest) or any(job.state in ("failed", "cancelled") for job in jobs)))

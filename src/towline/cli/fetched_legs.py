@@ -70,6 +70,7 @@ class FetchedLegs:
             for id, folder in self._folders.items():
                 leg = self._present(id)
                 may_go_on = self._follows_chains and (leg.state not in ENDED or bool(self._unended(id)))
+                may_go_on &= self._named.keys().isdisjoint(job.id for job in self._followed.after(leg))
                 if (id, leg.id, may_go_on) not in followed:
                     followed.add((id, leg.id, may_go_on))
                     turn.places[leg.id] = folder

@@ -21,12 +21,12 @@ from towline.cli.common import (
     show_live,
     size,
 )
+from towline.cli.control import note_left_alone
 from towline.cli.late_inputs import note_missed_inputs, note_races
 from towline.cli.launch import show_submitted
 from towline.client import Client
-from towline.client.chains import rest_of, wait_for_chains
+from towline.client.chains import rest_of, unended_after, wait_for_chains
 from towline.protocol.base import JobId, Refusal
-from towline.protocol.jobs import ENDED
 
 _TIMED_OUT = 124
 _ids_to_destroy = functools.partial(job_ids, destructive=True)
@@ -69,16 +69,14 @@ def cancel(ids: list[JobId]) -> None:
     """End jobs, whether they wait or run. Their files and output are kept as they stand."""
     with connect() as client:
         jobs = client.cancel(ids, lambda job: note(f"job {job.id} is {job.state}: {job.reason}"), by_id=True)
-        over = [job for job in jobs if job.state != "cancelled"]
-        spared = [job.id for job in rest_of(next(client.chains(over)), over) if job.state not in ENDED]
+        rest = unended_after(client, jobs)
     for state in ("completed", "failed"):
         if ended := [job.id for job in jobs if job.state == state]:
             note(f"{jobs_in_words(ended)} had already {state}")
-    if spared:
-        note(f"the chain goes on with {jobs_in_words(spared)}. To end it: towline cancel {as_ranges(spared)}")
+    note_left_alone("cancel", rest)
     for job in (lost := [job for job in jobs if job.work_lost]):
         note(f"job {job.id}: {job.reason}")
-    sys.exit(int(bool(lost)))
+    sys.exit(int(bool(lost or rest)))
 
 
 @click.command()

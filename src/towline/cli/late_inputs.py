@@ -39,6 +39,8 @@ def note_missed_inputs(client: Client, jobs: Sequence[JobStatus], since: float |
             f"job{'s' * (len(ids) > 1)} {as_ranges(ids)} looked for {path} and did not find it, since it was made after"
             " the submission. Make it first, or send it with `towline put` before the job needs it"
         )
+    if any(job.inputs_at and job.id in missed for job in jobs):
+        note("a rerun or a branch has the inputs of the job that it comes from. Only a new submission takes new files")
     return bool(by_path)
 
 

@@ -41,6 +41,6 @@ def lag_cells(lag: Lag, job: JobStatus) -> tuple[object, ...]:
         "" if job.member is None else job.member,
         span(lag.behind_s) if lag.behind_s else f"{span(lag.overdue_s)} overdue" if lag.overdue_s else "",
         f"{span(job.spent.lost_s[lag.cause])} {USE_WORDS[lag.cause]}" if lag.cause else "",
-        f"silent for {span(lag.silent_s)}" if lag.silent_s else present(job.spent),
+        f"silent for {span(lag.silent_s)}" if lag.silent_s and job.spent.now == "work" else present(job.spent),
         last_output(job, 60),
     )

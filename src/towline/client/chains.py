@@ -34,6 +34,15 @@ def rest_of(chains: Chains, named: Sequence[JobStatus]) -> list[JobStatus]:
     return [found[id] for id in sorted(found.keys() - {job.id for job in named}, key=int)]
 
 
+def unended_after(client: Client, jobs: Sequence[JobStatus]) -> list[JobId]:
+    """The jobs with which the chains go on of those that have completed or failed. A cancel ends a job's chain."""
+    over = [job for job in jobs if job.state in ("completed", "failed")]
+    named = {job.id for job in jobs}
+    return [
+        job.id for job in rest_of(next(client.chains(over)), over) if job.state not in ENDED and job.id not in named
+    ]
+
+
 def wait_for_chains(client: Client, ids: Sequence[JobId], timeout_s: float | None) -> list[JobStatus]:
     """As `Client.wait`, and also for the rest of their chains, which is returned too."""
     began_s, named = now_s(), client.wait(ids, timeout_s)

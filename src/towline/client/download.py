@@ -17,6 +17,7 @@ from towline.client.fetching.merging import OnConflict
 from towline.client.fetching.places import places_of
 from towline.client.fetching.receipts import deployment_of
 from towline.client.fetching.record import Owner, count_if_whole, identity_of, prune_records, tries_of
+from towline.client.forerunners import forerunners_of
 from towline.client.forwards import Forwards
 from towline.client.session import Session
 from towline.client.snapshots import at_newest, open_snapshot
@@ -134,6 +135,7 @@ async def _write(
 
     If it has paths of `--writes`, it waits for the `earlier` events.
     """
+    as_it_is = job
     if job.id in shared.chain.unfinished and (job.has_submitted or job.call):
         job = replace(job, state="running", ended_at=None)
     if not job.inputs:
@@ -170,6 +172,7 @@ async def _write(
             if (outside := await asyncio.to_thread(branch_writes.written_outside, inputs, output)).entries:
                 await write_job(shared, output_reader, identity, Tree([]), outside, directory / branch_writes.FOLDER)
             _confine(inputs.paths)
+        shared.rerun_of[identity] = (await forerunners_of(session, job, inputs)).replaced
         # A directory that has had each earlier job by itself can tell by its receipts which they were, and their ends.
         if inputs.paths and (inputs.paths.directory != root or not shared.mirrors):
             await _identify(session, shared, list(map(str, inputs.had)))
@@ -182,7 +185,7 @@ async def _write(
             if goes_on and shared.postpones_delivered:
                 part = dataclasses.replace(part, postponed=places | {root: delivered})
         asks = not (shared.mirrors or shared.chain.is_copy)  # `run` and the stand-ins bring each leg back in its turn
-        kept_out = await forwards.places_past(job, inputs, output, root) if asks else set()
+        kept_out = await forwards.places_past(as_it_is, inputs, output, root) if asks else set()
         part = dataclasses.replace(part, places=await asyncio.to_thread(places_of, inputs, output, root, kept_out))
         has_writes = bool(inputs.paths and (inputs.paths.written or inputs.paths.written_files))
         for event in earlier if part.places.folders or part.places.files else ():

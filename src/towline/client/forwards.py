@@ -19,6 +19,7 @@ from towline.client.names import all_jobs
 from towline.client.session import Session
 from towline.client.snapshots import at_newest, jobs_had_by, open_snapshot
 from towline.protocol.base import Digest, JobId, Refusal
+from towline.protocol.chains import Chains
 from towline.protocol.jobs import JobStatus
 from towline.store.api import StoreError
 from towline.store.tree import Directory, Tree, is_within, read_tree
@@ -35,19 +36,24 @@ class Forwards:
         self._last_read: tuple[JobId, _Result | None] | None = None
 
     async def refuse_if_past(self, job: JobStatus) -> None:
-        """For a fetch to the submitted directory."""
-        standing = await self._standing(os.fsencode(job.input_path), job)
-
-        def counts(other: JobStatus) -> bool:
-            return other.input_path == job.input_path and _is_ahead(other, job)
-
-        async for other in self._followers(job, standing, counts):
+        """For a fetch to the submitted directory. It names a job that would not be refused in its turn."""
+        other = job
+        while follower := await self._follower_there(other):
+            other = follower
+        if other is not job:
             raise Refusal(
                 f"job {other.id} has gone on from job {job.id}, and the directory that they were submitted from"
                 f" only moves forwards. Fetch job {other.id} there, which brings the changes of both, or"
                 f" fetch job {job.id} to another directory",
                 "old_leg",
             )
+
+    async def _follower_there(self, job: JobStatus) -> JobStatus | None:
+        def counts(other: JobStatus) -> bool:
+            return other.input_path == job.input_path and _is_ahead(other, job)
+
+        standing = await self._standing(os.fsencode(job.input_path), job) if job.ended_at is not None else None
+        return await anext(self._followers(job, standing, counts), None) if standing else None
 
     async def places_past(self, job: JobStatus, inputs: Tree, output: Tree, destination: bytes) -> set[bytes]:
         """The paths of `--writes` at which the job would bring back something that a later job has replaced."""
@@ -85,7 +91,10 @@ class Forwards:
     async def _followers(
         self, job: JobStatus, standing: Standing, counts: Callable[[JobStatus], bool]
     ) -> AsyncIterator[JobStatus]:
-        """The newest first, since it mostly has the others' changes. None, if the place is waiting for the job."""
+        """The newest first, since it mostly has the others' changes. None, if the place is waiting for the job.
+
+        Its later legs come before all others, since an early leg's side job may be newer than those.
+        """
         if standing.is_asked_for:
             return
         async with self._turn:
@@ -98,6 +107,8 @@ class Forwards:
         ]
         if standing.is_in_part and not any([await self._follows(e, job) for e in later if e.id in standing.marked]):
             return
+        legs = {leg.id for leg in Chains([job, *later]).legs_from(job)} if job.has_submitted else set()
+        later.sort(key=lambda each: each.id not in legs)
         for other in filter(counts, later):
             if await self._follows(other, job):
                 yield other

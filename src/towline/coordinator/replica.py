@@ -43,6 +43,7 @@ _READS = (
     api.GetJobs,
     api.AwaitChange,
     api.GetRemoved,
+    api.GetSubmitted,
     api.GetStory,
     api.Explain,
     api.GetSettings,

@@ -92,7 +92,7 @@ class RemovedLink(Record, omit_defaults=True):
     submission: JobId
     submitter: JobId = ""
     place: ChainPlace | None = None
-    has_submitted: bool = False
+    calls: int = 0
     rerun_of: list[JobId] = []
     cause: StopCause | None = None  # only if it was spare
     spent: TimeSpent | None = None
@@ -122,7 +122,8 @@ class Removed(Record, omit_defaults=True):
         job.reason = None if self.state == "completed" else "it has since been removed"
         job.is_removed, job.partial, job.saving = True, False, False
         if link := self.link:
-            job.submitted_at, job.submission, job.has_submitted = link.submitted_at, link.submission, link.has_submitted
+            job.submitted_at, job.submission = link.submitted_at, link.submission
+            job.calls, job.has_submitted = link.calls, link.calls > 0
             job.rerun_of, job.cause, job.spent = link.rerun_of, link.cause, link.spent
             if link.place and not job.call:
                 job.call = CallStatus(follows={}, command="", output="", error="", place=link.place)
@@ -135,6 +136,12 @@ class GetRemoved(Message):
 
     firsts: list[JobId]
     after: int = 0
+
+
+class GetSubmitted(Message):
+    """-> dict[JobId, float]: these jobs and all that they have submitted, each with its `submitted_at`."""
+
+    ids: list[JobId]
 
 
 class Changes(Record):
@@ -310,6 +317,7 @@ Request = (
     | GetJobs
     | AwaitChange
     | GetRemoved
+    | GetSubmitted
     | GetStory
     | Explain
     | Cancel

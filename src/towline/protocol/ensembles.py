@@ -34,7 +34,10 @@ def by_submission(jobs: Iterable[JobStatus]) -> list[list[JobStatus]]:
 
 
 def summarise(members: Sequence[JobStatus], now_at: float, legs: Legs | None = None) -> Ensemble:
-    """Nothing shows how many legs are to come, so members that have submitted another get no estimate."""
+    """Nothing shows how many legs are to come, so members that have submitted another get no estimate.
+
+    Nor is there one while a member is stuck or silent.
+    """
     legs, first = legs or Legs(), members[0]
     present = list(map(legs.present, members))
     counts = dict(collections.Counter(job.state for job in present))
@@ -44,7 +47,8 @@ def summarise(members: Sequence[JobStatus], now_at: float, legs: Legs | None = N
     sound = [each for each, job in zip(members, present, strict=True) if job.state not in ("failed", "cancelled")]
     ensemble.lost_s = mean_lost_s(list(map(legs.reached, sound)))
     ensemble.behind = lags([legs.reached(each) for each in sound if not legs.is_at_side_job(each)])
-    if not any(map(legs.may_have_legs, members)):
+    is_stuck = any(job.spent and job.spent.now == "stuck" for job in present)
+    if not (is_stuck or any(lag.silent_s for lag in ensemble.behind) or any(map(legs.may_have_legs, members))):
         ensemble.ends_in_s = _ends_in_s(members, now_at)
     return ensemble
 

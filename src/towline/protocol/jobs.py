@@ -291,6 +291,7 @@ class JobStatus(Record):
     goes_on_from: tuple[JobId, float] | None = None
     branched_from: JobId = ""  # the parent of this job, or of the first leg of its chain
     rerun_of: list[JobId] = []  # the last few jobs of which it is a rerun, directly or not
+    inputs_at: float | None = None  # for a rerun or a branch: when the job whose inputs it has was submitted
     tries_submitted_at: dict[JobId, float] = {}  # for those of them that may have had other inputs
     input_path: str = ""  # this and the next three are as in `JobSpec`
     made: MadeAtSubmission | None = None

@@ -43,19 +43,22 @@ def lags(members: Sequence[JobStatus]) -> list[Lag]:
     ]
     if len(compared) < 2 or not going:
         return []
-    usual_work_s = sorted(spent.work_s for _, spent in compared)[len(compared) * 3 // 4]  # one outage may hit most
-    least_s = max(_LEAST_BEHIND_S, _LEAST_BEHIND_SHARE * usual_work_s)
-    silences_s = {job.id: _silent_s(job, spent) for job, spent in going if spent.now == "work"}
-    long_silence_s = _LEAST_SILENT_S + _TIMES_AS_SILENT * statistics.median_low(silences_s.values() or [0.0])
-    if not any(job.last_output and spent.work_s - job.last_output.age_s > _LEAST_SILENT_S for job, spent in going):
+    silences_s = {job.id: _silent_s(job, spent) for job, spent in going}
+    at_work_s = [silences_s[job.id] for job, spent in going if spent.now == "work"]
+    long_silence_s = _LEAST_SILENT_S + _TIMES_AS_SILENT * statistics.median_low(at_work_s or silences_s.values())
+    if not any(job.last_output and spent.work_s - silences_s[job.id] > _LEAST_SILENT_S for job, spent in going):
         silences_s.clear()  # the model prints nothing as it runs
     longest_s = max((spent.work_s for job, spent in compared if job.state == "completed"), default=None)
     if longest_s and all(spent.work_s > longest_s for _, spent in going):  # no sound member may be left to compare with
         long_silence_s = _LEAST_SILENT_S
+    silences_s = {id: silent_s for id, silent_s in silences_s.items() if silent_s > long_silence_s}
+    works_s = sorted(spent.work_s - silences_s.get(job.id, 0.0) for job, spent in compared)  # a silent one leads nobody
+    usual_work_s = works_s[len(compared) * 3 // 4]  # one outage may hit most
+    least_s = max(_LEAST_BEHIND_S, _LEAST_BEHIND_SHARE * usual_work_s)
     usual_lost_s = mean_lost_s(members)
     standing, behind = list[Lag](), list[Lag]()
     for job, spent in going:
-        lag = Lag(job.id, 0.0, None, silent_s if (silent_s := silences_s.get(job.id, 0.0)) > long_silence_s else 0.0)
+        lag = Lag(job.id, 0.0, None, silences_s.get(job.id, 0.0))
         if usual_work_s - spent.work_s > least_s:
             lag.behind_s = usual_work_s - spent.work_s
             excess_s = {cause: lost_s - usual_lost_s[cause] for cause, lost_s in spent.lost_s.items()}
@@ -74,4 +77,4 @@ def lags(members: Sequence[JobStatus]) -> list[Lag]:
 
 
 def _silent_s(job: JobStatus, spent: TimeSpent) -> float:
-    return min(job.last_output.age_s, spent.now_for_s) if job.last_output else spent.work_s
+    return job.last_output.silent_s if job.last_output else spent.work_s

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from towline.protocol.base import JobId
 from towline.protocol.chains import Chains, place_of, was_spare
 from towline.protocol.jobs import ENDED, JobStatus
-from towline.protocol.progress import LostTo, TimeSpent
+from towline.protocol.progress import LastOutput, LostTo, TimeSpent
 
 
 class Legs:
@@ -82,10 +82,12 @@ class Legs:
         return self.summed(_reached(self._line_of(first)))
 
     def summed(self, job: JobStatus) -> JobStatus:
-        """A leg, with the time of those before it."""
+        """A leg, with the time and the output of those before it."""
         line = self._line_of(job)
         so_far = line[: [leg.id for leg in line].index(job.id) + 1]
-        return replace(job, spent=_spent_by(so_far)) if len(so_far) > 1 and job.spent else job
+        if len(so_far) == 1 or not job.spent:
+            return job
+        return replace(job, spent=_spent_by(so_far), last_output=_last_output_of(so_far))
 
     def is_at_side_job(self, first: JobStatus) -> bool:
         return self._line_of(self._present.get(first.id, first))[0].id != first.id
@@ -108,6 +110,16 @@ def _worst(line: Sequence[JobStatus], later: Sequence[JobStatus]) -> JobStatus:
 
 def _reached(line: Sequence[JobStatus]) -> JobStatus:
     return next((leg for leg in line if leg.state not in ENDED), line[-1])
+
+
+def _last_output_of(legs: Sequence[JobStatus]) -> LastOutput | None:
+    silent_s, last = 0.0, legs[-1]
+    for leg in reversed(legs):
+        if output := leg.last_output:
+            age_s = last.submitted_at + last.spent.age_s - output.at if last.spent and leg is not last else output.age_s
+            return replace(output, age_s=age_s, silent_s=output.silent_s + silent_s)
+        silent_s += leg.spent.work_s if leg.spent else 0.0
+    return None
 
 
 def _spent_by(legs: Sequence[JobStatus]) -> TimeSpent:

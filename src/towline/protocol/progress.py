@@ -44,3 +44,4 @@ class LastOutput(msgspec.Struct, gc=False):
     text: str
     at: float  # Unix time
     age_s: float  # now, or at the job's end
+    silent_s: float  # the job's work since then

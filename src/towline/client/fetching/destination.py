@@ -26,6 +26,7 @@ from towline.client.fetching.record import (
     Descent,
     Owner,
     Record,
+    authors_of,
     has_record,
     load_record,
     taking_turns,
@@ -217,7 +218,8 @@ class _Destination:
         self._fetch, self._inputs, self._output, self._version, self._owner = fetch, inputs, output, version, owner
         earlier = frozenset([*map(str, inputs.had), *part.earlier_legs])
         parent = part.status.branched_from if part.status else ""
-        self._descent = Descent(job, fetch.rerun_of.get(job, ()), fetch.deployment, earlier, parent, fetch.identities)
+        tries, authors = fetch.rerun_of.get(job, ()), authors_of(inputs)
+        self._descent = Descent(job, tries, fetch.deployment, earlier, parent, fetch.identities, authors)
         self._is_own = part.is_written_directory or bool(inputs.paths and inputs.paths.directory == root)
         self.arrival: Arrival | None = None
         self.writable: list[bytes] = []  # of the files of `--writes`, by the last plan

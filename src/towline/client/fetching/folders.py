@@ -74,8 +74,8 @@ class Folders:
 
     def _apply_chmod(self, real: bytes, sent_mode: int, mode: int) -> None:
         """Makes the job's change of mode once, so that a repeated fetch does not undo the user's next."""
-        last = self._record.modes.get(real)
-        if mode != (last.wanted if last and last.job == self._planner.job else sent_mode):
+        last = self._planner.last_mode(real)
+        if mode != (last.wanted if last else sent_mode):
             self._set_mode(real, mode, 0)
 
     def _set_mode(self, real: bytes, wanted: int, inherited: int) -> None:

@@ -14,7 +14,7 @@ from blake3 import blake3
 
 from towline.client.fetching.ledger import VOID, Ledgers, Lines, Pending, Piece
 from towline.client.fetching.receipts import Receipt
-from towline.client.fetching.record import Descent, Record, Written, inputs_in, is_as
+from towline.client.fetching.record import Descent, ModeSet, Record, Written, inputs_in, is_as
 from towline.client.fetching.view import NO_INODE, Item, Items, Source
 from towline.protocol.base import JobId, Refusal
 from towline.store.tree import Directory, Extent, File, Symlink, is_within, parents_of
@@ -75,7 +75,7 @@ class FileStep:
         """What the record is to say of one name, as far as that is known beforehand."""
         entry, is_rewritten = msgspec.structs.replace(self.file, path=real), self.adding is None
         written = Written(entry, by.job, entry.mtime_ns, origin=self.origin, is_rewritten=is_rewritten)
-        written.deployment = by.deployment
+        written.deployment, written.author = by.deployment, by.author_of(entry)
         written.is_filled, written.is_from_run, written.is_interim = self.is_filled, self.is_from_run, self.is_interim
         return written
 
@@ -152,7 +152,9 @@ class Planner:
         return Receipt(self.root, self.job, self.descent.rerun_of, self.descent.deployment)
 
     def written_link(self, link: Symlink) -> Written:
-        return Written(link, self.job, link.mtime_ns, is_interim=self.is_interim, deployment=self.descent.deployment)
+        written = Written(link, self.job, link.mtime_ns, is_interim=self.is_interim, deployment=self.descent.deployment)
+        written.author = self.descent.author_of(link)
+        return written
 
     def draft_in(self, directory: bytes, *content: object) -> bytes:
         """The name depends on the content, so that a repeated fetch finds and reuses its drafts.
@@ -540,14 +542,22 @@ class Planner:
         knowns += [step.old for step in plan.files]
         return list({file.path: file for file in knowns if isinstance(file, File)}.values())
 
+    def last_mode(self, real: bytes) -> ModeSet | None:
+        """What a fetch of this job has given a directory, or a fetch of a job before it, if that still stands."""
+        last, status = self.record.modes.get(real), self._plan.found.get(real)
+        if not last or last.job == self.job:
+            return last
+        is_earlier = last.job.partition(" ")[0] in self.descent.earlier or self.descent.repeats(last.job)
+        return last if is_earlier and status and stat.S_IMODE(status.st_mode) == last.shown else None
+
     def _plan_directories(self) -> None:
         plan = self._plan
         busy = {path.rpartition(b"/")[0] for path in self._leaving}
         for real, item in reversed(self.wanted.items()):
             if not isinstance(item.entry, Directory) or (item.source is Source.PUT and real not in busy):
                 continue
-            sent, last = self.sent.get(real), self.record.modes.get(real)
-            is_set_otherwise = last and last.job == self.job and last.wanted != item.entry.mode
+            sent, last = self.sent.get(real), self.last_mode(real)
+            is_set_otherwise = last and last.wanted != item.entry.mode
             if real in busy or real in self._leaving or not sent or sent.entry != item.entry or is_set_otherwise:
                 plan.directories.append(item.entry)
                 busy.add(real.rpartition(b"/")[0])

@@ -26,7 +26,7 @@ from towline.protocol.jobs import JobStatus
 from towline.protocol.versions import decode_versioned
 from towline.store.api import StoreError, invalid
 from towline.store.times import mtime_of
-from towline.store.tree import File, Symlink, parents_of
+from towline.store.tree import File, Symlink, Tree, parents_of
 
 RECORD_VERSION = 1
 _CHECKED_FOR_PRUNING = 8
@@ -50,6 +50,7 @@ class Written(msgspec.Struct, array_like=True):
     is_from_run: bool = False  # so it may be the only copy
     is_interim: bool = False  # see `following.py`
     deployment: str = ""  # the job's, as in its receipt
+    author: JobId = ""  # the earlier job that has made this version, if the job has only passed it on
 
 
 @dataclass(frozen=True)
@@ -62,6 +63,10 @@ class Descent:
     earlier: frozenset[JobId] = frozenset()  # the jobs whose changes its inputs hold, such as a chain's earlier legs
     branched_from: JobId = ""  # it shares that job's first lines, but does not replace its results
     identities: Mapping[JobId, str] = field(default_factory=dict)  # of those `earlier`: a lost job may share an id
+    authors: Mapping[tuple[bytes, int], JobId] = field(default_factory=dict)  # see `authors_of`
+
+    def author_of(self, entry: File | Symlink) -> JobId:
+        return self.authors.get((os.path.basename(entry.path), entry.mtime_ns), "")
 
     def repeats(self, job: str) -> bool:
         return is_earlier_try(job, self.job, self.rerun_of)
@@ -77,7 +82,19 @@ class Descent:
         # Earlier releases recorded no deployment, but the time of a job's submission tells it from any other.
         is_here = written.deployment == self.deployment or (not written.deployment and bool(self.identities.get(id)))
         is_earlier = id in self.earlier and is_here and is_that_job
+        is_earlier |= written.author in self.earlier and written.deployment == self.deployment
         return is_earlier or written.job == self.job or self.repeats(written.job)
+
+
+def authors_of(inputs: Tree) -> dict[tuple[bytes, int], JobId]:
+    """Which earlier job has last written each input, by its name and time. Those are the same in every place."""
+    top = inputs.paths.directory if inputs.paths else b""
+    histories = ((each, inputs.history.get(os.path.join(top, each.path))) for each in inputs.entries if inputs.history)
+    return {
+        (os.path.basename(entry.path), entry.mtime_ns): str(history.writes[-1].job)
+        for entry, history in histories
+        if history and isinstance(entry, File | Symlink)
+    }
 
 
 class Changing(msgspec.Struct, array_like=True):

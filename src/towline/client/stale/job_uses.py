@@ -9,10 +9,12 @@ from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass, field
 
 from towline.chains.tree_history import Run, Tracked
+from towline.client.forerunners import forerunners_of
 from towline.client.session import Session
 from towline.client.snapshots import open_snapshot
 from towline.client.stale.listings import Folder, Listing, listing_of
 from towline.programs.name_uses import NameUses
+from towline.protocol.base import JobId
 from towline.protocol.jobs import JobStatus
 from towline.protocol.software import KNOWN_CACHE
 from towline.store.api import StoreError
@@ -59,6 +61,7 @@ class JobUses:
     before: Namespace
     after: Namespace
     exempt: set[bytes]
+    forerunners: set[JobId]  # see `forerunners_of`
     scripts: NameUses = field(default_factory=NameUses)
 
     @classmethod
@@ -71,7 +74,7 @@ class JobUses:
         before, after = await asyncio.to_thread(lambda: (Namespace(inputs), Namespace(output)))
         paths = {before.resolve(os.path.join(before.directory, os.fsencode(path))) for path in exempt if path}
         logs = {path for path, history in inputs.history.items() if history.is_log}
-        return cls(job, inputs, output, before, after, paths | logs)
+        return cls(job, inputs, output, before, after, paths | logs, (await forerunners_of(session, job, inputs)).ids)
 
     async def read_scripts(self, session: Session) -> None:
         """The job's own, and the small texts among its inputs that it has read, and that may be called from there."""

@@ -7,6 +7,7 @@ changes are dated by the directory itself, here. `rivals.py` deals with those of
 import asyncio
 import contextlib
 import functools
+import math
 import os
 import stat
 from collections import defaultdict, deque
@@ -61,12 +62,12 @@ class _UsersFiles:
             lambda top: {each for path in self._retired(top) for each in (path, *parents_of(path))}
         )
 
-    def brought(self, path: bytes, jobs: Collection[str]) -> list[Written]:
-        """What a poll or a `run` has written there for one of these jobs. Those retire their records."""
+    def brought(self, path: bytes, jobs: Collection[str] | None) -> list[Written]:
+        """What a poll or a `run` has written there for one of these jobs, or for any. Those retire their records."""
         entries = filter(None, (self._retired(each).get(path) for each in {self._top, *parents_of(path)}))
-        return [each for each in entries if each.job.partition(" ")[0] in jobs]
+        return [each for each in entries if jobs is None or each.job.partition(" ")[0] in jobs]
 
-    def is_from(self, path: bytes, status: os.stat_result, jobs: Collection[str]) -> bool:
+    def is_from(self, path: bytes, status: os.stat_result, jobs: Collection[str] | None) -> bool:
         return any(each.mtime_ns == mtime_of(status) for each in self.brought(path, jobs))
 
     def is_a_jobs(self, path: bytes) -> bool:
@@ -105,18 +106,22 @@ async def missed_inputs(session: Session, jobs: Sequence[JobStatus], since: floa
     """Of the jobs whose input directory is on this machine. `since` is a Unix time before their submission."""
     jobs = [job for job in jobs if job.snapshot and job.input_path and job.user == session.network.identity.name]
     changed_since = functools.cache(_changed_since)
-    first_ns = int(1e9 * (since or min((job.submitted_at for job in jobs), default=0.0)))
+    first_ns = int(1e9 * (since or min((job.inputs_at or job.submitted_at for job in jobs), default=0.0)))
     changed = {top: await asyncio.to_thread(changed_since, top, first_ns) for top in {job.input_path for job in jobs}}
     missed: dict[JobId, list[Path]] = {}
 
     async def look(job: JobStatus) -> None:
-        from_ns, until_ns = 1e9 * (since or job.submitted_at), 1e9 * (job.ended_at or float("inf"))
+        from_ns, until_ns = int(1e9 * (since or job.inputs_at or job.submitted_at)), 1e9 * (job.ended_at or math.inf)
         is_later_leg = job.alias and not since  # only its inputs tell when its chain began
-        has_news = any(from_ns <= at_ns <= until_ns for at_ns in changed[job.input_path].values())
+        news = (path for path, at_ns in changed[job.input_path].items() if from_ns <= at_ns)
+        # A folder may have come in time, and have changed since.
+        has_news = any(changed[job.input_path][path] <= until_ns or os.path.isdir(path) for path in news)
         if (is_later_leg or has_news) and (uses := await _uses_of(session, job)):
-            since_ns = int(1e9 * since) if since else uses.submitted_ns
+            since_ns = from_ns if since else min(from_ns, uses.submitted_ns)
             late = functools.partial(changed_since, job.input_path, min(since_ns, first_ns))
-            missed[job.id] = await _not_put(session, uses, await asyncio.to_thread(_missed_by, uses, since_ns, late))
+            missed[job.id] = await _still_missed(
+                session, uses, await asyncio.to_thread(_missed_by, uses, since_ns, late)
+            )
 
     await for_each([job for job in jobs if job.state == "completed"], look, _JOBS_AT_ONCE)
     with contextlib.suppress(TimeoutError):
@@ -156,17 +161,42 @@ def _missed_by(uses: JobUses, since_ns: int, late: Callable[[], Collection[str]]
 
 def _made_before(uses: JobUses, since_ns: int, looks: Mapping[bytes, int]) -> list[Path]:
     """The paths at which the user had made something by the time of the job's look."""
-    users, had = _UsersFiles(uses.job.input_path), set(map(str, uses.inputs.had))
+    users = _UsersFiles(uses.job.input_path)
+
+    def is_users(path: bytes, status: os.stat_result) -> bool:
+        # If this job has made the file too, `rivals.py` compares it with any other job's.
+        is_earlier = users.is_from(path, status, None if path in uses.after.entries else uses.forerunners)
+        return users.has(path) and not (is_earlier or _awaits_removal(path, status, uses.inputs.history.get(path)))
+
     return [
         Path(os.fsdecode(path))
         for path, at_ns in sorted(looks.items())
-        if not (path.startswith(SHAPE) or path in uses.before.entries or path in uses.after.entries)
-        and (status := _status_of(path))
-        and max(since_ns, uses.replaced_ns(path)) <= status.st_ctime_ns <= at_ns < WAS_PUT
-        and users.has(path)
-        and not (users.is_from(path, status, had) or _awaits_removal(path, status, uses.inputs.history.get(path)))
+        if not (path.startswith(SHAPE) or path in uses.before.entries or at_ns >= WAS_PUT)
+        and any(is_users(*each) for each in _late_names(uses, path, since_ns, at_ns))
         and not may_be_delivered(os.fsdecode(path), uses.job.deliveries)
     ]
+
+
+def _late_names(uses: JobUses, path: bytes, since_ns: int, at_ns: int) -> Iterator[tuple[bytes, os.stat_result]]:
+    """The path, if it was made between those times. Or else the folders and links with which it has come then.
+
+    A move sets the change time of what is moved and of the folder that gets it, and leaves those of all inside.
+    """
+    if not (status := _status_of(path)) or status.st_ctime_ns > at_ns:
+        return
+    if status.st_ctime_ns >= max(since_ns, uses.replaced_ns(path)):
+        yield path, status
+        return
+    late = []
+    for name in parents_of(path) if path not in uses.inputs.history else ():
+        if name in uses.before.entries or is_within(uses.before.directory, name) or not uses.counts(name):
+            continue
+        if not ((own := _status_of(name)) and (above := _status_of(os.path.realpath(os.path.dirname(name))))):
+            return
+        if (came_ns := min(own.st_ctime_ns, above.st_ctime_ns)) > at_ns:
+            return
+        late += [(name, own)] * (came_ns >= max(since_ns, uses.replaced_ns(name)))
+    yield from late
 
 
 def _missed_in_listings(uses: JobUses, since_ns: int, repeated_ns: int) -> list[Path]:
@@ -199,6 +229,24 @@ def _last_changed_folder(path: bytes, top: bytes) -> os.stat_result | None:
     return max(filter(None, folders), key=lambda status: status.st_ctime_ns, default=None)
 
 
+async def _still_missed(session: Session, uses: JobUses, missed: list[Path]) -> list[Path]:
+    """Leaves out what the job then made itself, if that equals the user's. A model writes its own restart file."""
+    assert uses.job.snapshot
+    contents, left = Contents([session.store.reader(uses.job.snapshot.sites)]), []
+    for path in await _not_put(session, uses, missed):
+        made, status = uses.after.entries.get(real := bytes(path)), _status_of(os.path.realpath(bytes(path)))
+        if (write := uses.writes.get(real)) and write.is_append:  # its lines come back after the user's
+            is_equal = True
+        elif isinstance(made, File):
+            is_equal = bool(status and await contents.holds(os.path.realpath(real), status, made))
+        elif isinstance(made, Symlink):
+            is_equal = path.is_symlink() and os.readlink(real) == made.target
+        else:
+            is_equal = made is not None and path.is_dir()
+        left += [] if is_equal else [path]
+    return left
+
+
 async def _not_put(session: Session, uses: JobUses, missed: list[Path]) -> list[Path]:
     """Leaves out the user's own copies of files that were put to an earlier job, which must have removed them."""
     ids = [str(id) for id in uses.inputs.had[-MAX_JOBS_PER_REQUEST:]] if missed else []
@@ -216,7 +264,7 @@ def _touched_before(uses: JobUses, since_ns: int, times_ns: Mapping[bytes, int])
     """The inputs that may have been different here by the time that the job used them."""
     users, touched = _UsersFiles(uses.job.input_path), []
     above = functools.cache(functools.partial(_last_changed_folder, top=uses.before.directory))
-    supplied, had = set(uses.inputs.supplied), set(map(str, uses.inputs.had))
+    supplied, had = set(uses.inputs.supplied), uses.forerunners
     submitted = {path for at, path in enumerate(uses.before.entries) if at not in supplied}
     submitted -= {  # a folder that an earlier job has made is not `supplied`
         path
@@ -286,14 +334,14 @@ def _is_still_there(uses: JobUses, path: bytes) -> bool:
 
 async def _users_change(session: Session, uses: JobUses, since_ns: int, repeated_ns: int) -> str:
     late = functools.partial(_changed_since, uses.job.input_path, since_ns)
-    for missed in await _not_put(session, uses, await asyncio.to_thread(_missed_by, uses, since_ns, late)):
+    for missed in await _still_missed(session, uses, await asyncio.to_thread(_missed_by, uses, since_ns, late)):
         return f"looked for {shown(bytes(missed))} {_MADE_LATE}"
     unlisted = await asyncio.to_thread(_missed_in_listings, uses, since_ns, repeated_ns)
-    for missed in await _not_put(session, uses, unlisted):
+    for missed in await _still_missed(session, uses, unlisted):
         return f"listed {shown(bytes(missed.parent))}, and so looked for {shown(bytes(missed))} {_MADE_LATE}"
     assert uses.job.inputs
     contents = Contents([session.store.reader(uses.job.inputs.sites)])
-    users, had = _UsersFiles(uses.job.input_path), set(map(str, uses.inputs.had))
+    users, had = _UsersFiles(uses.job.input_path), uses.forerunners
     for path in await asyncio.to_thread(_stale_reads, uses, since_ns):
         read, status = uses.before.entries[path], _status_of(real := os.path.realpath(path))
         # The directory may hold an older version, which jobs that this one has had went on to change.

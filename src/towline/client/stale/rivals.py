@@ -145,9 +145,7 @@ class Rivals:
             for path, listing in (each for each in uses.listings.items() if each[1].patterns):
                 names = {*uses.before.names_in(path), *uses.after.names_in(path)}
                 used.append((id, _LISTED + path, max(listing.patterns.values()), 0, encode((listing, names))))
-        sites, had = list({*job.inputs.sites, *job.snapshot.sites}), set(uses.inputs.had)
-        tries = uses.inputs.lineage.tries.values() if uses.inputs.lineage else ()
-        had.update(map(int, job.rerun_of), *tries)  # it is meant to do without their changes
+        sites, had = list({*job.inputs.sites, *job.snapshot.sites}), set(map(int, uses.forerunners))
         facts = _Job(id, job.submitted_at, job.ended_at, since_at, uses.submitted_ns / 1e9, had, sites, finding)
         facts.knows_ancestors = bool(uses.inputs.had)
         with self._database as database:

@@ -34,6 +34,11 @@ def check_sites(sites: list[str], deployment: Deployment) -> None:
         _require(site in deployment.sites, f"there is no site {site[:80]!r}; there are {', '.join(deployment.sites)}")
 
 
+def sites_left(sites: list[str], deployment: Deployment) -> list[str]:
+    """For a job that comes from a stored one. A site that has been retired is passed over, unless it has no other."""
+    return [site for site in sites if site in deployment.sites] or sites
+
+
 def check_put(request: PutFiles, deployment: Deployment) -> None:
     check_key(request.key)
     check_sites([request.uploaded_to], deployment)

@@ -10,6 +10,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
+from towline.coordinator.state.admission import sites_left
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.delivery.inherited_deliveries import inherited_by
 from towline.coordinator.state.machine.events import Branched
@@ -38,7 +39,7 @@ def specs_for(context: Context, parent: JobId, own: JobSpec, request: api.Branch
         )
     common = replace(own, name=request.name, members_at_once=request.members_at_once, replaces_deliveries_of=[])
     common.queue = own.queue and replace(own.queue, alias="", array_id="", in_turn=False, chain=None)
-    common.sites = [site for site in own.sites if site in context.deployment.sites] or own.sites
+    common.sites = sites_left(own.sites, context.deployment)
     specs, users = [], {(each.site, each.directory): f"job {parent}" for each in own.deliveries}
     for index, member in enumerate(request.members):
         for site, directory in {(each.site, each.directory) for each in member.deliveries}:

@@ -83,6 +83,7 @@ class JobStatuses:
             saved_s=job.progress_s,
             goes_on_from=job.goes_on_from,
             rerun_of=job.rerun_of,
+            inputs_at=job.inputs_at,
             tries_submitted_at=job.tries_submitted_at,
             branched_from=spec.branchings[-1].parent if spec.branchings else "",
             array_id=spec.queue.array_id if spec.queue else "",
@@ -121,7 +122,7 @@ class JobStatuses:
                 status.running_since_at = incarnation.unsaved_since_at
         until_at = self._context.unix_s if status.ended_at is None else status.ended_at
         status.spent = timesheets.spent(job, spec, until_at, has_ended=status.ended_at is not None)
-        status.last_output = self._lifecycle.standstills.last_output(job, until_at)
+        status.last_output = self._lifecycle.standstills.last_output(job, until_at, status.spent)
         return status
 
     def _queued(self, job: Job, _: states.Queued) -> Shown:
@@ -131,6 +132,8 @@ class JobStatuses:
             trouble = self._checkpoints.trouble(job)
             return "queued", waits.NothingCanCount(trouble) if trouble else waits.SavingLastCut()
         obstacle = self._lifecycle.obstacles.announced.get(job.id)
+        if isinstance(obstacle, waits.AwaitsJobs):
+            obstacle = self._lifecycle.dependencies.narrowed(job, obstacle)
         if obstacle is None and job.id in self._context.unintroduced:
             return "queued", waits.AwaitsPlacement("the coordinator has just taken over, and is reading the queue")
         if isinstance(obstacle, waits.AwaitsCopy | None) and (trouble := self._checkpoints.awaited_trouble(job)):

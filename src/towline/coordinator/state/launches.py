@@ -56,5 +56,5 @@ def launch_of(
         level=job.level,
         submitted_at=job.submitted_at,
         is_fenced=tables.meta.fenced_from_job > 0,
-        predates_fence=int(job.id) < tables.meta.fenced_from_job,
+        predates_fence=job.predates_fence(tables.meta),
     )

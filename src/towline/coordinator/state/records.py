@@ -200,6 +200,7 @@ class Timesheet(Record, omit_defaults=True):
     earlier_outage_s: float = 0.0
     work_in_cuts_s: dict[int, float] = {}  # by number, as is the next
     work_in_checkpoints_s: dict[int, float] = {}
+    work_at_line_s: float = 0.0  # when the job's `last_line` was printed
     moves: int = 0
 
 
@@ -261,6 +262,12 @@ class Job(Record, omit_defaults=True):
     timesheet: Timesheet | None = None  # None while it only waits, so that a long queue takes no more memory
     last_line: PrintedLine | None = None  # of the incarnations that are over
     cancel_asked_by: str = ""  # see `events.CancelAsked`
+    chain_predates_fence: bool = False
+    inputs_at: float | None = None  # as in `JobStatus`
+
+    def predates_fence(self, meta: Meta) -> bool:
+        """As in `Launch`."""
+        return self.chain_predates_fence or int(self.id) < meta.fenced_from_job
 
     @property
     def origin(self) -> str:

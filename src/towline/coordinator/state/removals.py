@@ -42,7 +42,7 @@ def note_removal(context: Context, job: Job) -> None:
         end.link = link = RemovedLink(
             submitted_at=job.submitted_at, submission=first_submitted_with(context.tables, job)
         )
-        link.submitter, link.place, link.has_submitted = submitter_of(context, job.id), place, job.calls_taken > 0
+        link.submitter, link.place, link.calls = submitter_of(context, job.id), place, job.calls_taken
         link.rerun_of, link.spent = job.rerun_of, timesheets.spent(job, spec, job.state.at, has_ended=True)
         link.cause = job.state.cause if is_spare_cause(job.state.cause, is_called=place is not None) else None
     pages.put(key, page)

@@ -14,7 +14,7 @@ from towline.coordinator.state.records import Job
 from towline.protocol import waits
 from towline.protocol.base import JobId
 from towline.protocol.causes import OutputNotStored
-from towline.protocol.progress import MAX_LINE_CHARS, LastOutput, PrintedLine
+from towline.protocol.progress import MAX_LINE_CHARS, LastOutput, PrintedLine, TimeSpent
 
 _GOES_ON = events.HeldUp(None)
 
@@ -30,9 +30,12 @@ class Standstills:
             if not job.is_live:
                 self._context.due[job.id] = None
 
-    def last_output(self, job: Job, until_at: float) -> LastOutput | None:
-        line = self._lines.get(job.id) or job.last_line
-        return LastOutput(line.text, line.at, max(0.0, until_at - line.at)) if line else None
+    def last_output(self, job: Job, until_at: float, spent: TimeSpent) -> LastOutput | None:
+        if (line := self._lines.get(job.id) or job.last_line) is None:
+            return None
+        age_s, sheet = max(0.0, until_at - line.at), job.timesheet
+        work_before_s = sheet.work_at_line_s if sheet and line == job.last_line else 0.0
+        return LastOutput(line.text, line.at, age_s, min(age_s, max(0.0, spent.work_s - work_before_s)))
 
     def review(self, job: Job, obstacle: waits.Obstacle | None) -> None:
         context, sheet = self._context, job.timesheet

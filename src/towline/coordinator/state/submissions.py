@@ -84,10 +84,11 @@ class Submissions:
         # A removed job's story is deleted a little at a time, to keep commits small.
         self._orphan_pages = [key for key in tables.stories if key.partition("/")[0] not in unarchived]
 
-    def check(self, user: str, specs: list[JobSpec]) -> None:
+    def check(self, user: str, specs: list[JobSpec], *, predates_fence: bool = False) -> None:
         context = self._context
         check_specs(specs, context.deployment)
-        check_deliveries(specs, user, context.deployment, is_fenced=context.tables.meta.fenced_from_job > 0)
+        is_fenced = context.tables.meta.fenced_from_job > 0 and not predates_fence
+        check_deliveries(specs, user, context.deployment, is_fenced=is_fenced)
         shapes = {(*s.sizes, *sizes_to_pack(s), *s.sites): s for s in with_sized_cells(context, specs)}
         for spec in shapes.values():
             shape = describe("", user, spec)
@@ -345,7 +346,13 @@ class Submissions:
         return self.known(user, key_of_call(caller, call)) or []
 
     def add_for(
-        self, caller: Job, call: int, specs: list[JobSpec], repeated: Mapping[int | None, Job] = {}
+        self,
+        caller: Job,
+        call: int,
+        specs: list[JobSpec],
+        repeated: Mapping[int | None, Job] = {},
+        *,
+        predates_fence: bool = False,
     ) -> list[JobId]:
         """For jobs whose roots are durable already. `repeated` is by member."""
         context, tables = self._context, self._context.tables
@@ -354,7 +361,7 @@ class Submissions:
         tables.meta.next_job += len(jobs)
         tables.submissions.put(name, Submission(jobs=jobs, level=LEVEL, asked_in=tables.meta.revision))
         for each, spec in zip(jobs, with_sized_cells(context, specs), strict=True):
-            job = self._new_job(each, caller.user, name, spec)
+            job = replace(self._new_job(each, caller.user, name, spec), chain_predates_fence=predates_fence)
             if (old := repeated.get(spec.member)) and spec.deliveries:
                 tries = filter(None, map(tables.jobs.get, [old.id, *old.reruns]))
                 spec = _after(spec, [other.id for other in tries if not has_settled(context, other)])

@@ -7,11 +7,19 @@ from msgspec.structs import replace
 
 from towline.coordinator.state import branches
 from towline.coordinator.state.accounts import slot_hours
-from towline.coordinator.state.admission import check_branch, check_key, check_priority, check_put, check_sites
+from towline.coordinator.state.admission import (
+    check_branch,
+    check_key,
+    check_priority,
+    check_put,
+    check_sites,
+    sites_left,
+)
 from towline.coordinator.state.chains.dependencies import check_needs
 from towline.coordinator.state.chains.legs import may_outlast_cancel, specs_for_rerun, without_descendants
 from towline.coordinator.state.chains.queue_calls import QueueCalls
 from towline.coordinator.state.chains.removed_side_jobs import side_jobs_to_keep
+from towline.coordinator.state.chains.submitted import with_submitted
 from towline.coordinator.state.committed_statuses import CommittedStatuses
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.lifecycle import Lifecycle
@@ -104,6 +112,8 @@ class UserRequests:
                 return take_turn(self.committed_statuses.changes(who, request))
             case api.GetRemoved():
                 return page_of_removed(self.context.tables, who, request)
+            case api.GetSubmitted():
+                return with_submitted(self.context, request.ids, who)
             case api.GetStory():
                 return read_story(self.context.tables, self._find_one(who, request.id))
             case api.Explain():
@@ -231,8 +241,8 @@ class UserRequests:
         changes = {"max_time_s": request.max_time_s, "memory_per_rank_bytes": request.memory_per_rank_bytes}
         changes = {name: value for name, value in changes.items() if value is not None}
         specs = [replace(spec, **changes) for spec in specs_for_rerun(self.context, named, jobs)]
-        for spec in specs:  # a site that has left the deployment is passed over, unless the job has no other
-            spec.sites = [site for site in spec.sites if site in self.context.deployment.sites] or spec.sites
+        for spec in specs:
+            spec.sites = sites_left(spec.sites, self.context.deployment)
         if least_bytes := request.memory_per_rank_bytes:
             specs = [
                 replace(spec, programs=[_unless_below(each, least_bytes) for each in spec.programs]) for spec in specs

@@ -211,7 +211,7 @@ function notesOf(site) {
 
 function showSites(sites) {
   const isDown = site => !site.reachable && !site.awaited, down = sites.filter(isDown).map(site => site.name);
-  notice("unreachable", down.length ? `Out of reach: ${down.join(", ")}. Jobs there stand still.` : "");
+  notice("unreachable", down.length ? `Out of reach: ${down.join(", ")}. Jobs there stand still once their lease has run out.` : "");
   fillTable("sites", ["Site", "State", "Pilots", "Queued", "Slots busy", "Goodput", "Stored", "Sent", ""], sites.map(site => [
     site.name, isDown(site) ? element("span", "unreachable", {className: "failed"}) : !site.reachable ? "reconnecting" : site.draining ? "draining" : "up",
     site.pilots_running, site.pilots_queued, `${site.slots_busy} of ${site.slots}`,

@@ -3,7 +3,7 @@
 const USE_WORDS = JSON.parse(document.getElementById("words").textContent);
 
 const timeOf = (spent, use) => (use === "work" ? spent.work_s : spent.lost_s[use]) ?? 0;
-const usesOf = spent => Object.keys(USE_WORDS).filter(use => timeOf(spent, use) >= 0.5);
+const usesOf = spent => Object.keys(USE_WORDS).filter(use => timeOf(spent, use) >= 1);
 const timeIn = (spent, use) => `${duration(timeOf(spent, use))} ${USE_WORDS[use]}`;
 const swatch = (use, text) => element("span", [element("i", [], {className: `use-${use}`}), text]);
 
@@ -24,7 +24,7 @@ function lostInShort(spent) {
 }
 
 function present({spent, lag}) {
-  if (lag?.silent_s) return element("span", `silent for ${duration(lag.silent_s)}`, {className: "paused"});
+  if (lag?.silent_s && spent.now === "work") return element("span", `silent for ${duration(lag.silent_s)}`, {className: "paused"});
   const className = {work: "completed", outage: "failed", stuck: "failed"}[spent.now] ?? "queued";
   return element("span", `${USE_WORDS[spent.now]} for ${duration(spent.now_for_s)}`, {className});
 }

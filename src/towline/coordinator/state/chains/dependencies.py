@@ -17,6 +17,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from towline.coordinator.state.chains.followed import Givers, givers_of, has_settled, why_not_followed
+from towline.coordinator.state.chains.last_legs import deciding_job
 from towline.coordinator.state.chains.legs import needing, next_repeat, replaced_after
 from towline.coordinator.state.chains.removed_side_jobs import forget_unwanted
 from towline.coordinator.state.context import Context
@@ -32,11 +33,11 @@ from towline.protocol import stops, waits
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.identity import Identity
 from towline.protocol.job_names import as_ranges
-from towline.protocol.jobs import InputFrom, JobSpec, Stored
+from towline.protocol.jobs import ENDED, InputFrom, JobSpec, Stored
 from towline.protocol.steps import spans_of
 from towline.store.api import StoreError
 
-_MOST_REASON_CHARS = 200
+_MOST_REASON_CHARS, _MOST_NAMED = 200, 20
 _GIVEN_UP = (
     "it would lack the changes of job {}, which was removed, and whose room the stores have needed since. Fetch the job"
     " that submitted this one to where you fetched that job, and submit this one from there"
@@ -53,6 +54,7 @@ class _Waiting:
     missing: set[JobId] = field(default_factory=set)  # that have not completed, if it has `needs_at_least`
     followed: Givers = field(default_factory=Givers)  # once all that it needs have ended
     unnamed: set[JobId] = field(default_factory=set)  # those of them that are not among its `needs`
+    last_legs: dict[JobId, JobId] = field(default_factory=dict)  # of the `givers` that are members with chains
     failure: stops.StopCause | None = None
     ticket: int | None = None  # of the GatherInputs that is under way
     retry_at_s: float = 0.0
@@ -94,6 +96,14 @@ class Dependencies:
 
     def obstacle(self, job: Job) -> waits.Obstacle | None:
         return self._track(job).obstacle if self._waits(job) else None
+
+    def narrowed(self, job: Job, obstacle: waits.AwaitsJobs) -> waits.AwaitsJobs:
+        """For display, less the jobs that have ended since. The scheduler need not hear of each."""
+        left = self._waiting[job.id].unfinished if job.id in self._waiting else ()
+        if obstacle.at_least is not None or not 0 < len(left) < len(self._context.tables.specs[job.id].needs):
+            return obstacle
+        jobs = _jobs(list(left)) if len(left) <= _MOST_NAMED else f"{len(left):,} more jobs"
+        return replace(obstacle, jobs=jobs)
 
     def taken_from(self, job: Job) -> list[str]:
         """The patterns by which waiting jobs take its files."""
@@ -264,6 +274,8 @@ class Dependencies:
 
     def _gather(self, job: Job, waiting: _Waiting) -> None:
         context, replication, asked = self._context, self._replication, self._context.tables.specs[job.id]
+        if not self._has_last_legs(job, asked, waiting):
+            return
         spec = _without(asked, waiting.missing)
         givers, sources = self._find_givers(job, spec, waiting), []
         if givers.awaited:
@@ -279,7 +291,9 @@ class Dependencies:
             if replication.is_lost((followed.result or followed.inputs).root):
                 context.apply(job, CannotRun(stops.NeededOutputDestroyed(name)))
                 return
-        for each, giver in ((taken, name) for taken in spec.input_from for name in taken.jobs):
+        for each, giver in (
+            (taken, waiting.last_legs.get(name, name)) for taken in spec.input_from for name in taken.jobs
+        ):
             if (output := context.tables.jobs[giver].result) is None or replication.is_lost(output):
                 context.apply(job, CannotRun(stops.NeededOutputDestroyed(giver)))
                 return
@@ -299,6 +313,28 @@ class Dependencies:
             order.submitter, order.received = givers.ended.get(queue.submitter), queue.received
             order.followed = [each for each in givers.ended.values() if each is not order.submitter]
         context.instruct(order)
+
+    def _has_last_legs(self, job: Job, spec: JobSpec, waiting: _Waiting) -> bool:
+        """Of the members that give it files. If not, it waits for the next of them, or has failed."""
+        context, least = self._context, len(spec.needs) if spec.needs_at_least is None else spec.needs_at_least
+        for name in sorted(waiting.givers - waiting.missing - waiting.last_legs.keys(), key=int):
+            if not (member := context.tables.jobs[name]).calls_taken or context.tables.specs[name].member is None:
+                continue
+            last = deciding_job(context, member)
+            if last.state in ENDED and (last.state != "completed" or last.is_removed):
+                waiting.missing.add(name)
+                if len(spec.needs) - len(waiting.missing) >= least:
+                    continue
+                context.apply(job, CannotRun(_why_unmet(last.id, context.tables.jobs.get(last.id))))
+                return False
+            if last.id not in spec.needs:
+                waiting.unnamed.add(last.id)
+                self._needed_by[last.id][job.id] = None
+            if last.state not in ENDED:
+                waiting.obstacle = waits.AwaitsJobs(f"job {last.id}, of the chain of job {name},", may_fail=True)
+                return False
+            waiting.last_legs[name] = last.id
+        return True
 
     def _find_givers(self, job: Job, spec: JobSpec, waiting: _Waiting) -> Givers:
         """Keeps them from being removed. The members of an array come in a row, and mostly have the same ones."""

@@ -15,6 +15,7 @@ from towline.protocol.jobs import JobSpec
 from towline.protocol.queue_job import ChainPlace
 
 _NUMBER = re.compile(r"\d+")
+_NAMELESS = "wrap", "sbatch", "STDIN"  # what the queues call a script that has no file
 
 
 def place_for(context: Context, spec: JobSpec, *, is_in_array: bool) -> ChainPlace:
@@ -35,13 +36,14 @@ def _likeness(new: JobSpec, caller: JobSpec | None) -> int:
     own = caller.queue if caller else None
     has_script = own and (own.script == new.queue.script or _are_alike(own.command, new.queue.command))
     has_name = caller and _are_alike(caller.name, new.name)
-    signs = (has_name, has_script, caller and caller.name == new.name, new.queue.is_like_first)
+    signs = (has_name, has_script, has_name and caller and caller.name == new.name, new.queue.is_like_first)
     return sum(bool(sign) << bit for bit, sign in enumerate(reversed(signs)))
 
 
 def _are_alike(name: str, other: str) -> bool:
     """Legs are often named by their year."""
-    return _NUMBER.sub("", name.rpartition("/")[2]) == _NUMBER.sub("", other.rpartition("/")[2])
+    name, other = (_NUMBER.sub("", each.rpartition("/")[2]) for each in (name, other))
+    return name == other and name not in _NAMELESS
 
 
 def place_of(context: Context, name: JobId) -> ChainPlace | None:

@@ -11,6 +11,7 @@ from collections.abc import Collection, Iterator, Sequence
 
 from msgspec.structs import replace
 
+from towline.coordinator.state.admission import sites_left
 from towline.coordinator.state.catalog import Catalog, Label
 from towline.coordinator.state.chains.places import place_for
 from towline.coordinator.state.chains.recounts import Recounts
@@ -27,7 +28,7 @@ from towline.protocol import stops
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.causes import Failure
 from towline.protocol.job_names import as_ranges
-from towline.protocol.jobs import JobSpec
+from towline.protocol.jobs import WRITABLE_VARIABLE, JobSpec
 from towline.protocol.queue_calls import CALLER, SubmitCall, Withdrawal, first_member_behind, is_alias, unpack
 from towline.protocol.queue_ids import QueueId, parse_id
 from towline.protocol.queue_job import Ending, QueueJob, dependencies_of
@@ -181,6 +182,7 @@ class QueueCalls:
         spec = replace(call.spec, inputs=own.inputs, bundle=own.bundle, needs=list(follows))
         spec.datasets = self._recounts.datasets_for(job.id, own)
         spec.deliveries, spec.branchings = own.deliveries, own.branchings  # a branch repeats its parent's calls
+        spec.sites = sites_left(spec.sites, context.deployment)
         spec.max_time_s = own.max_time_s  # a rerun may have raised it since the call
         spec.content_id = own.content_id  # so it records what it reads, for a repeat under its chain's key
         spec.keeps_inputs, spec.replaces_deliveries_of = False, own.replaces_deliveries_of
@@ -194,11 +196,14 @@ class QueueCalls:
             spec.needs += spec.queue.only_after
         spec.queue.chain = place_for(context, spec, is_in_array=len(call.members) > 1)
         specs = [replace(spec, member=member) for member in call.members] or [spec]
+        # A chain keeps what its first job may have counted on. A script that names other folders gains nothing by that.
+        has_same_folders = spec.env.get(WRITABLE_VARIABLE) == own.env.get(WRITABLE_VARIABLE)
+        predates_fence = job.predates_fence(context.tables.meta) and has_same_folders
         try:
-            self._submissions.check(job.user, specs)
+            self._submissions.check(job.user, specs, predates_fence=predates_fence)
         except Refusal as refusal:
             problem = str(refusal)
-        made = self._submissions.add_for(job, index, specs, self._repeated_by(job, spec))
+        made = self._submissions.add_for(job, index, specs, self._repeated_by(job, spec), predates_fence=predates_fence)
         self._room_jobs -= len(made) * (1 + len(spec.needs) // _DEPENDENCIES_PER_JOB)
         context.narrate(job, "called", f"its script has submitted job {as_ranges(made)}, as {queue.alias}")
         self._recounts.tell_doubts(job.id, context.tables.jobs[made[0]])

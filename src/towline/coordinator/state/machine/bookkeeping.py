@@ -29,6 +29,7 @@ def note_rerun(change: Change, event: events.Repeated) -> None:
     times = earlier.tries_submitted_at | {earlier.id: earlier.submitted_at} | times if earlier else times
     job.tries_submitted_at = {name: times[name] for name in job.rerun_of if name in times and change.spec.needs}
     job.events = event.puts
+    job.inputs_at = earlier.inputs_at or earlier.submitted_at if earlier and not event.is_called else None
     if earlier and change.spec.deliveries:
         owner, is_unlisted = earlier.delivery.owner, earlier.delivery.follows_unlisted
         if event.is_called and not owner:  # an earlier release went by the origin, which this job does not share
@@ -57,6 +58,7 @@ def branch_off(change: Change, event: events.Branched) -> None:
     job, point = change.job, event.point
     job.branch_point, job.events = point, event.puts
     job.kept, job.checkpoints, job.progress_s = [point.checkpoint], [point.status], point.progress_s
+    job.inputs_at = event.earlier.inputs_at or event.earlier.submitted_at
     _take_over_settings(job, event.earlier)
     origin = f"checkpoint {point.checkpoint.number} of job {change.spec.branchings[-1].parent}"
     change.narrate("inherited", f"it branches off {origin}" + "".join(f", with {put.what}" for put in event.puts))

@@ -94,7 +94,12 @@ def note_stalls(change: Change, event: events.StallsMeasured) -> None:
 
 
 def keep_line(change: Change, event: events.LineKept) -> None:
-    change.job.last_line = event.line
+    """The ranks have just stopped or begun to stand still, and have worked from the line until then."""
+    job = change.job
+    if (sheet := job.timesheet) and event.line != job.last_line:
+        worked_until_at = sheet.until_at if sheet.use == "work" else sheet.use_began_at or sheet.until_at
+        sheet.work_at_line_s = max(0.0, sheet.work_s - max(0.0, worked_until_at - event.line.at))
+    job.last_line = event.line
 
 
 def _sheet_of(change: Change) -> Timesheet:
@@ -191,3 +196,4 @@ def _close(sheet: Timesheet, job: Job, was_queued: bool, ended_at: float) -> Non
     job.timesheet = Timesheet(
         until_at=ended_at, use="saving", work_s=sheet.work_s, lost_s=sheet.lost_s, moves=sheet.moves
     )
+    job.timesheet.work_at_line_s = sheet.work_at_line_s
