@@ -76,6 +76,16 @@ def test_a_listing_of_dev_shm_has_the_cells_own_files_under_their_names(lab, tmp
     assert lines == ["0 1 : 0.txt 1.txt", "2 3 : 2.txt 3.txt"], status["reason"]
 
 
+@pytest.mark.parametrize("site", ["wide", "pair"])
+def test_a_gather_over_a_scripts_node_is_whole_or_fails_by_name(lab, tmp_path, site):
+    (tmp_path / "gather").write_text(GATHER.replace("MPI_LOCALRANKID", "SLURM_LOCALID"))
+    options, command = ["--site", site, "--ranks-per-cell", 2], f"sh gather {tmp_path.name}"
+    status, _, _ = ended(lab, tmp_path, *options, script(tmp_path, "-n 4", command))
+    assert status["state"] == "failed" and "a node that has several cells" in status["reason"]
+    status, lines, _ = ended(lab, tmp_path, *options, script(tmp_path, "-N 2 -n 4", command))
+    assert lines == ["0 1 : 0.txt 1.txt", "2 3 : 2.txt 3.txt"], status["reason"]
+
+
 def test_sharing_that_was_not_foreseen_makes_the_cells_whole(lab, tmp_path):
     (tmp_path / "share").write_text(UNFORESEEN)
     job = script(tmp_path, "-N 2 --ntasks-per-node 3", "sh share")

@@ -27,6 +27,7 @@ from pathlib import Path
 from towline.pilot.contracts import CannotCut, NodeContext
 from towline.pilot.files.coherence.exchange import Exchange
 from towline.pilot.files.errors import readable
+from towline.pilot.files.outside.divided_nodes import names_of_other_cells, uses_another_cells
 from towline.pilot.files.replica.changes import FoundInMemory, SoughtInMemory
 from towline.pilot.process import procfs
 from towline.pilot.process.node_objects import SHARED_MEMORY_DIR, NodeObjects, is_shared_memory
@@ -73,7 +74,7 @@ class SharedMemory:
         """`is_named` tells the places in TOWLINE_WRITABLE, which are each node's own."""
         self._fail, self._exchange, self._is_named = context.fail, exchange, is_named
         self._cells, self._need_whole_cells = context.cells, context.need_whole_cells
-        self._spec = context.launch.spec
+        self._launch, self._spec = context.launch, context.launch.spec
         self._on_node, self._objects = context.fence.on_node, NodeObjects(context.run_dir, context.fence)
         self.is_strict = context.launch.level >= Since.OWNED_SHM_NAMES
         self._elsewhere = context.run_dir / _ELSEWHERE
@@ -83,6 +84,7 @@ class SharedMemory:
         self._questions = itertools.count()
         self._answers: dict[int, dict[bytes, int]] = {}  # for each open question: paths and sizes
         self._listing = asyncio.Lock()
+        self._of_other_cells: dict[bytes, bytes] = {}  # in the newest listing: see divided_nodes.py
         self._missed: dict[bytes, asyncio.TimerHandle] = {}  # only in a job of an earlier release
 
     def may_be_owned(self, path: bytes) -> bool:
@@ -146,6 +148,10 @@ class SharedMemory:
         if self.owner_here(path) is not None:
             if self.is_strict:
                 self.on_opened(path, rank)
+        elif (real := self._of_other_cells.get(path)) and (
+            self.owner_here(real) is not None or await self._ask_others(real)
+        ):
+            self._fail(uses_another_cells(path))
         elif await self._ask_others(path):  # even if the file is here: several nodes may be on one host
             if self.is_strict:
                 self._refuse(path, rank)
@@ -211,6 +217,9 @@ class SharedMemory:
         """Brings the stand-ins up to date, before a process reads the names in /dev/shm."""
         async with self._listing:
             found = await self._ask_others(SHARED_MEMORY_DIR) | dict.fromkeys(self.abandoned, 0)
+            here = {path: self._size_bytes(path) for path in self._taken_here()}
+            self._of_other_cells = names_of_other_cells(self._launch, self._exchange.node, taken := here | found)
+            found |= {path: taken[real] for path, real in self._of_other_cells.items() if path not in taken}
             sizes = {os.path.basename(path): found[path] for path in found if not os.path.lexists(self._on_node(path))}
             self._elsewhere.mkdir(exist_ok=True)
             for stale in set(self._elsewhere.names()).difference(map(os.fsdecode, sizes)):
