@@ -8,6 +8,7 @@ EXPORT extern int shim_is_model;
 EXPORT void shim_begin_model(void);
 void announce_child_end(void);
 void announce_program(char **argv);
+EXPORT void shim_announce_static(const char *path);
 
 EXPORT void shim_leave_note(const char *what, int number);
 

@@ -1,19 +1,11 @@
-# If you fetch two legs of the stand-ins in their order before a poll, both read FAILED
+# Two legs of the stand-ins that were fetched in their order before a poll both read FAILED
 
-**Open.** `tests/known_issues/cases/poll-after-fetches-in-order-fails-legs/` shows it.
+**Fixed.** Found by a model testing the newest fixes.
 
-Kind: sound job fails
-Rank: 2
-Area: Chains
-Promise: W9 and `docs/workflows.md`: a job reads `FAILED` only if another job wrote its file "meanwhile".
-Trigger: Two jobs of the stand-ins rewrite a restart file, the second with `afterok` on the first. The user runs `towline fetch` of the first while the second runs, later of the second, both to the directory, and then `sacct`.
-Expected: Both read `COMPLETED`.
-Got: The first reads `FAILED`, "it wrote restart, which another job or program also wrote", and leaves `restart.job-2`. The second reads `FAILED` because of `afterok`.
-Cause: `_Marks.follower_that_brought` in `client/fetching/receipts.py` gives 0 if the job's own fetch came first, so `_plan` in `destination.py` does not spare what a follower's fetch has written since.
-Repeats: every time
-Control: Passes if only the second is fetched.
-Avoid: Run `squeue` before you fetch.
-Made by: no fix. 6d703730 mended only the fetch of the second alone, and 712c60c1 does the same.
-Found by: a model testing the newest fixes
+**How it showed.** The first leg's replay met the second's restart file, and left `restart.job-2`. The second failed because of `afterok`.
 
-No fix was tried.
+**Cause.** A replay spared a follower's files only if that follower's fetch had been the first to bring the job.
+
+**Fix.** If the receipt shows that the directory has had this run of the job, the poll applies only the removals that a fetch leaves out.
+
+**Test.** `test_a_poll_after_fetches_only_removes_what_the_jobs_removed` in `tests/end_to_end/test_stand_ins.py`.

@@ -204,6 +204,7 @@ __attribute__((noinline)) void redirect_batch_script(struct call *call);
 long note_first_read(struct call *call, struct entry *entry);
 __attribute__((noinline)) void note_sought(int at, const char *path);
 /* These are for a job that `has_rivals`. The first two are called by handlers, and return 0 or a verdict. */
+void keep_command(char **arguments);
 __attribute__((noinline)) long note_listing(struct call *call, struct entry *directory, int64_t position);
 __attribute__((noinline)) long note_status_seen(struct call *call, struct entry *entry);
 __attribute__((noinline)) void note_use(const struct call *call, long result);

@@ -533,6 +533,7 @@ __attribute__((constructor)) EXPORT void files_start(int count, char **arguments
     shim_on_restore(join_node);
     pthread_atfork(0, 0, note_own_pid);
     notes_dates = shim_notes_dates();
+    keep_command(arguments);
     patch_libc();
     SYS(setrlimit, RLIMIT_CORE, &(struct rlimit){0}); /* the kernel would write a core file unseen */
 }

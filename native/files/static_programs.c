@@ -2,6 +2,7 @@
  * For nodes that forbid tracing, the paths in its arguments and environment are replaced by real ones beforehand. */
 #include "batch_script.h"
 #include "mapping.h"
+#include "model.h"
 #include <elf.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -85,6 +86,7 @@ static int needs_relay(char **env) {
 
 long execute_with_real_paths(struct call *call, long (*make)(struct call *)) {
     if (needs_relay((char **)call->arg[2])) return execute_behind_relay(call, make);
+    shim_announce_static((char *)call->arg[0]);
     char **old_arguments = (char **)call->arg[1], **old_env = (char **)call->arg[2];
     size_t arguments = count_words(old_arguments), variables = count_words(old_env);
     char *new_arguments[arguments + 1], *new_env[variables + 2], text[ROOM_BYTES], threads[32];

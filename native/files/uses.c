@@ -7,6 +7,7 @@
 
 enum { RECENT_LOOKS = 256, PERIOD_BITS = 24 }; /* a process logs one path at most once in 17 ms */
 enum { MOST_SOURCES = 1021 };
+enum { MOST_ARGUMENTS = 5, COMMAND_BYTES = 320 };
 
 /* Needs no lease, since nothing changes. Signals wait, as a handler that used a file would need the log's lock. */
 static long log_use(struct call *call, struct entry *entry, int kind, int detail, const char *path) {
@@ -86,10 +87,24 @@ static long log_tested(struct call *call, struct entry *entry) {
     return log_unless_recent(call, entry, FOUND, strcmp(program_name(), "ls") ? 0 : where_it_prints(), program_name());
 }
 
+/* The last names of the program's first arguments, each between slashes. They show which script a shell runs. */
+static char command[COMMAND_BYTES];
+
+void keep_command(char **arguments) {
+    char *end = stpcpy(command, "/");
+    for (int i = 1; arguments[0] && arguments[i] && i <= MOST_ARGUMENTS; i++) {
+        const char *name = basename(arguments[i]);
+        if (end + strlen(name) + 2 > command + sizeof command) break;
+        end = stpcpy(stpcpy(end, name), "/");
+    }
+}
+
 long note_listing(struct call *call, struct entry *directory, int64_t position) {
     listing_generation = descriptor_generation() + 1;
     if (position || shim_lists_for_import()) return 0;
-    return log_unless_recent(call, directory, LISTED, where_it_prints(), program_name());
+    char lister[NAME_MAX + sizeof command];
+    strcpy(stpncpy(lister, program_name(), strnlen(program_name(), NAME_MAX)), command);
+    return log_unless_recent(call, directory, LISTED, where_it_prints(), lister);
 }
 
 /* `ls -l` looks at each name while it lists, and `find` by the folder's descriptor. That is part of the listing. */

@@ -3,7 +3,7 @@
 #include "internal.h"
 #include <sys/socket.h>
 
-enum { CHILD_HAS_ENDED, MODEL_BEGINS, PROGRAM_BEGINS };
+enum { CHILD_HAS_ENDED, MODEL_BEGINS, PROGRAM_BEGINS, STATIC_PROGRAM_BEGINS };
 enum { WORDS_BYTES = 1024 };
 int shim_is_model;
 
@@ -37,4 +37,9 @@ void announce_program(char **argv) {
     char words[WORDS_BYTES], *end = words;
     for (; *argv && end + strlen(*argv) < words + sizeof words; argv++) end = stpcpy(end, *argv) + 1;
     announce(PROGRAM_BEGINS, words, end - words);
+}
+
+/* Such a program cannot announce itself, so the process that is about to execute it does. */
+void shim_announce_static(const char *path) {
+    if (shim_level() >= SINCE_SUCCESS_FROM_STEPS) announce(STATIC_PROGRAM_BEGINS, path, strlen(path) + 1);
 }

@@ -25,7 +25,7 @@ def test_the_trace_of_a_submitted_batch_script_shows_no_success(towline, words, 
     lines = ["#!/bin/bash", "#SBATCH -n 1", "set -x", f"srun echo {words} | tee log", "grep -q 'NORMAL END' log || :"]
     (towline.cwd / "job.slurm").write_text("\n".join(lines) + "\n")
     said = towline("run", "--success-text", "NORMAL END", "job.slurm", status=status).stderr
-    assert ("The script's own words do not count" in said) == bool(status)
+    assert ("may be a shell's trace" in said) == bool(status)
 
 
 def test_a_file_that_the_job_has_made_in_memory_counts(towline):

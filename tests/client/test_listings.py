@@ -176,3 +176,13 @@ def test_a_pattern_has_the_values_that_its_script_was_given_unless_that_may_chan
     listing = listing_of(Folder(["/top"], True, {}, ()), {"shell": 1}, NameUses([text]))
     assert [each for each in ("2", "3", "003") if listing.sought_ns(f"out.{each}.nc")] == counted.split()
     assert "secret" not in text
+
+
+@pytest.mark.parametrize(
+    ("script", "sure"),
+    [("cat hist_2001_??.nc", "hist_2001_01.nc"), ("cat hist_$1_??.nc", ""), ("eval $(setup); cat $X", "")],
+)
+def test_a_name_was_surely_sought_only_by_a_pattern_that_is_spelt_out(script, sure):
+    listing = listing_of(Folder(["/top"], True, {}, ()), {"shell": 1}, NameUses([script]))
+    assert listing.sought_ns("hist_2001_01.nc")
+    assert list(filter(listing.sure.sought_ns, ["hist_2001_01.nc", "hist_2002_01.nc"])) == sure.split()

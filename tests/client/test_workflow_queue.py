@@ -5,6 +5,7 @@ import fcntl
 import json
 import os
 import subprocess
+import sys
 import threading
 import zlib
 from concurrent.futures import ThreadPoolExecutor
@@ -21,7 +22,7 @@ from towline.client.workflows.ledger import Entry
 from towline.client.workflows.queue import Queue
 from towline.client.workflows.tools import needs_of, with_members_apart
 from towline.protocol.base import Refusal
-from towline.protocol.jobs import IncarnationStatus, JobSpec, JobStatus, Program
+from towline.protocol.jobs import CheckpointStatus, IncarnationStatus, JobSpec, JobStatus, Program
 
 STATUS_FILE = "log/job/1/model/01/job.status"
 TASKS_LINES = b"CYLC_MESSAGE=now|INFO|restart ready\nCYLC_JOB_EXIT=SUCCEEDED\n"
@@ -109,6 +110,12 @@ def test_a_job_that_waits_for_new_nodes_still_runs(world):
     assert world.states == "RUNNING"
     job.state = "queued"
     assert world.states == "RUNNING"
+
+
+def test_so_does_one_that_no_poll_has_seen_run(world):
+    world.add("queued").checkpoints = [CheckpointStatus(number=1, epoch=1, sites=[])]
+    world.add("queued")
+    assert world.states == "RUNNING PENDING"
 
 
 def test_after_a_restore_a_job_does_not_pass_for_the_lost_one_with_its_id(world):
@@ -344,6 +351,21 @@ def test_a_directory_is_waited_for_only_while_its_file_system_is_away(tmp_path):
     assert presence_of(str(top), identities) is Presence.GONE
     top.mkdir(parents=True)
     assert presence_of(str(top), identities) is Presence.GONE
+
+
+def test_a_directory_of_a_containers_image_is_the_same_after_its_first_write(tmp_path):
+    for name in ("lower/run", "upper", "work", "top"):
+        (tmp_path / name).mkdir(parents=True)
+    mount = "mount -t overlay -o lowerdir=lower,upperdir=upper,workdir=work none top || exit 77"
+    code = (
+        "from towline.client.workflows.identity import *; before = identities_of('top/run'); open('top/run/log', 'w')"
+    )
+    code += "; assert presence_of('top/run', before) is Presence.THERE"
+    command = ["unshare", "-rm", "sh", "-c", f'{mount}; exec "$@"', "sh", sys.executable, "-c", code]
+    done = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+    if done.returncode == 77 or done.stderr.startswith("unshare:"):
+        pytest.skip("this machine allows no overlay")
+    assert done.returncode == 0, done.stderr
 
 
 def test_a_directory_that_was_seen_missing_stays_lost_though_its_inode_comes_again(world):

@@ -65,7 +65,7 @@ def random_steps(rng, state, number):
             f"echo {number} >../archive/latest",
             f"[ ! -L {new} ] && echo {number} >{new}",
             f"[ ! -L {new} ] && echo {number} >>{new}",
-            f"[ ! -L {new} ] && cp -pT {file} {new}",
+            f"[ ! -L {new} ] && ! cmp -s {file} {new} && cp -pT {file} {new}",
             f"echo {number} >{file}; touch -d 2001-01-01 {file}",
             f"chmod g+w {file}",
             f"rm -r {old}",

@@ -14,7 +14,7 @@ from tests.support.command import shared_home  # noqa: F401
 FILES = (
     "mkdir in; echo 1 >in/a; echo 1 >in/z; echo 1 >case.1; touch GO_ON; echo 0 >era.0; echo 1 >era.1;"
     " ln -s era.0 forcing; ln -s forcing chained; ln -s m1 current; mkdir -p deep/2001; echo 1 >deep/2001/a;"
-    " echo 'cat in/*' >gather"
+    " echo 'cat in/*' >gather; echo 'all:; cat in/*' >Makefile"
 )
 
 
@@ -33,7 +33,14 @@ FILES = (
         ("cat in/${USER:+}*", "echo 2 >in/b", "/in/b", False),
         ("find in -type f | sort >list; xargs cat <list", "echo 2 >in/b", "/in/b", True),
         ("ls in/* >list", "rm in/z", "/in/z", True),
-        ('perl -le "print <in/*>"', "echo 2 >in/b", "/in/b", True),
+        ('perl -le "print <in/*>"', "echo 2 >in/b", "/in/b", False),
+        ('rm -f in/*.tmp; printf "cat in/\\052" >new; sh new', "echo 2 >in/b", "/in/b", False),
+        ("rm -f in/*.tmp; make -s", "echo 2 >in/b", "/in/b", False),
+        ("cat new/*", "mkdir new; echo 2 >new/b", "/new", True),
+        ("test -d new", "mkdir new", "/new", True),
+        ("mv in m1", "echo 2 >in/a", "/in/a", True),
+        ("mv case.1 old; echo 1 >case.1", "echo 2 >>case.1", "/case.1", True),
+        ("mv case.1 m1", "echo 2 >>case.1", "/case.1", False),
         ("sh gather", "echo 2 >in/b", "/in/b", False),
         ("test -e GO_ON", "rm GO_ON", "/GO_ON", False),
         ("test -r GO_ON", "rm GO_ON", "/GO_ON", True),
@@ -50,6 +57,44 @@ def test_a_name_changes_before_its_use(jobs, use, change, named, by_job):
     jobs.await_end(jobs.submit(change)) if by_job else jobs.sh(change)
     state, said = jobs.outcome(jobs.let_end(reader))
     assert state == "FAILED" and named in said, said
+
+
+IN_DOUBT = ['perl -le "print <in/*>"', "x=$(echo a); cat in/$x*"]
+
+
+@pytest.mark.parametrize(("use", "change"), [*((use, "echo 2 >in/b") for use in IN_DOUBT), (IN_DOUBT[0], "rm in/z")])
+def test_a_listing_that_only_may_have_been_after_an_unordered_jobs_name_passes_with_a_note(jobs, use, change):
+    jobs.sh(FILES)
+    reader = jobs.submit(f"{GATE}; {use}")
+    writer = jobs.await_end(jobs.submit(change))
+    state, said = jobs.outcome(jobs.let_end(reader))
+    assert state == jobs.outcome(writer)[0] == "COMPLETED" and f"job {writer} made or removed" in said
+    assert change.split()[-1].lstrip(">") in said
+
+
+def test_it_fails_if_that_job_had_ended_before_its_submission(jobs):
+    jobs.sh(FILES)
+    jobs.await_end(jobs.submit("echo 2 >in/b"))
+    state, said = jobs.outcome(jobs.submit(IN_DOUBT[0]))
+    assert state == "FAILED" and "/in/b" in said
+
+
+def test_members_may_each_make_the_folder_that_they_share(jobs):
+    script = "[ -d new ] || mkdir new; touch new/$SLURM_JOB_ID"
+    first = jobs.submit(f"{GATE}; {script}")
+    second = jobs.await_end(jobs.submit(script))
+    assert jobs.outcome(jobs.let_end(first)) == jobs.outcome(second) == ("COMPLETED", "")
+
+
+@pytest.mark.parametrize(
+    ("change", "back"), [("chmod -R g+w .", ""), ("find . -exec touch {} +", ""), ("ls m*; touch GO_ON", "GO_ON")]
+)
+def test_a_new_mode_or_a_sweep_of_times_brings_no_removed_name_back(jobs, change, back):
+    jobs.sh(FILES)
+    job = jobs.await_end(jobs.submit(change))
+    jobs.sh("rm -r GO_ON deep in/z")
+    assert jobs.outcome(job) == ("COMPLETED", "")
+    assert jobs.sh("ls -d GO_ON deep in/z || true") == back
 
 
 def test_names_that_a_job_was_not_after_fail_nothing(jobs):

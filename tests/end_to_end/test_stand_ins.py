@@ -80,6 +80,20 @@ def test_a_poll_after_fetches_only_removes_what_the_jobs_removed(me, sh):  # noq
     ]
 
 
+def test_a_poll_after_a_fetch_of_the_last_leg_removes_what_an_earlier_one_had_rewritten(me, sh):  # noqa: F811
+    first = sh("mkdir d; echo 1 | tee old d/old >/dev/null; sbatch --parsable --wrap 'echo 10 | tee old d/old'")
+    me("wait", last := sh(f"sbatch --parsable -d afterok:{first} --wrap 'mv old new; rm -r d'"))
+    me("fetch", last, ".")
+    states = sh(f"sacct -nP -o State -j {first},{last}; ls -I '*.out'; cat new")
+    assert states.split() == ["COMPLETED", "COMPLETED", "new", "10"]
+
+
+def test_lines_for_a_log_of_writes_that_has_been_rotated_begin_a_new_one(me, sh):  # noqa: F811
+    sh("echo old >../log; printf '#!/bin/sh\\n#TOWLINE --writes ../log\\necho job >>../log' >job.sh")
+    me("wait", job := sh("sbatch --parsable job.sh"))
+    assert sh(f"mv ../log ../log.1; sacct -nP -o State -j {job}; cat ../log") == "COMPLETED\njob"
+
+
 def test_a_job_fails_if_its_file_of_writes_cannot_come_back(me, sh):  # noqa: F811
     sh("echo old >../latest; printf '#!/bin/sh\\n#TOWLINE --writes ../latest\\necho job >../latest' >job.sh")
     me("wait", job := sh("sbatch --parsable job.sh"))

@@ -15,3 +15,11 @@ def test_a_job_that_has_replaced_a_file_completes_if_you_only_touch_the_old_vers
     jobs.await_end(job := jobs.submit("echo 1 >new; mv new state"))
     jobs.sh("touch state")
     return jobs.outcome(job)[0] == "COMPLETED"
+
+
+@known_issue("pattern-from-a-command-hides-behind-another")
+def test_a_pattern_that_a_command_prints_counts_beside_one_that_the_script_shows(jobs):
+    jobs.sh("touch m1/a.nc; echo 'm1/*.nc' >wanted")
+    job = jobs.submit(f"{GATE}; rm -f m1/*.tmp; cat $(cat wanted)")
+    jobs.sh("touch m1/b.nc")
+    return jobs.outcome(jobs.let_end(job))[0] == "FAILED"

@@ -7,6 +7,7 @@ import sys
 
 import pytest
 
+from towline.pilot.node.success.words import holds_words
 from towline.protocol.jobs import SuccessCheck
 from towline.protocol.orders import Exited
 from towline.protocol.queue_job import QueueJob
@@ -269,10 +270,43 @@ async def test_several_programs_without_mpi_or_a_launcher_show_no_success(rig, s
 
 
 @pytest.mark.parametrize("queue", QUEUES)
-async def test_a_script_with_steps_cannot_give_the_text_itself(rig, serial, queue):
-    scripts = ["srun touch grid; ./serial", "srun true && echo NORMAL END", "srun ./model FATAL; cat last"]
-    failures = await failures_of(rig, serial, PRINTED, scripts, batch=True, env={"SAYS": "NORMAL END"}, queue=queue)
-    assert all("The script's own words do not count" in (each or "") for each in failures.values()), failures
+async def test_a_script_may_give_the_text_after_its_only_step(rig, serial, queue):
+    options = {"batch": True, "env": {"SAYS": "NORMAL END"}, "queue": queue}
+    either = [
+        "./serial; ./stage 2; srun touch grid; SAYS=WORDS ./serial | tee log",
+        "srun ./model done && echo WORDS | tee log",
+        "LOG=own srun ./model WORDS; ./stage 2; ./stage 2; tail own | tee log; rm own",
+    ]
+    for check in PRINTED, IN_LOG:
+        await assert_only_the_model_decides(rig, serial, check, either, **options)
+    unsound = {
+        "srun true; srun true; echo NORMAL END": "did not itself give",
+        "srun ./model FATAL; cat last": "may be a copy",
+        "srun true; ./serial 1; SAYS=FATAL ./serial 2": "ran 2 programs",
+        "srun sh -c 'echo waiting for NORMAL END; ./model FATAL'": "did not itself give",
+    }
+    for script, failure in (await failures_of(rig, serial, PRINTED, unsound, **options)).items():
+        assert unsound[script] in (failure or ""), (script, failure)
+
+
+@pytest.mark.parametrize("queue", QUEUES)
+async def test_a_scripts_own_words_count_beside_their_trace(rig, serial, queue):
+    scripts = [
+        "set -x; ./serial && echo WORDS >>log; cat log; grep -q 'NORMAL END' log || :",
+        "set -x; exec >log 2>&1; printf 'step 1'; grep -q 'NORMAL END' out || :; echo WORDS",
+    ]
+    await assert_only_the_model_decides(rig, serial, PRINTED, scripts[:1], batch=True, queue=queue)
+    await assert_only_the_model_decides(rig, serial, IN_LOG, scripts, batch=True, queue=queue)
+
+
+@pytest.mark.parametrize("piece_bytes", [1, 7, 300, 10**6])
+def test_a_trace_is_told_from_other_lines_however_they_arrive(piece_bytes):
+    long = "x " * 400
+    lines = {f"+ echo {long}OK": False, f"1+ test {long}OK": False, "+zsh:1> echo OK": False, f"{long}OK": True}
+    for line, counts in lines.items():
+        data = f"+ {long}\n{line}\n{long}".encode()
+        pieces = [data[at : at + piece_bytes] for at in range(0, len(data), piece_bytes)]
+        assert holds_words(pieces, "OK") and holds_words(pieces, "OK", skips_traces=True) == counts
 
 
 async def test_a_rank_without_mpi_cannot_print_an_old_log(rig, serial):

@@ -64,6 +64,10 @@ echo done >>$TOP/archive/log"""
         ("cd $TOP/archive; cd -; touch a", ""),
         ("cat >next <<'END'\ntouch $TOP/archive/a\nEND\n# touch $TOP/archive/b\necho '>$TOP/archive/c'", ""),
         ('DIRS="$TOP/scratch/a $TOP/scratch/b"; mkdir $DIRS', ""),
+        ('if [ -z "$1" ]; then exit 0; fi\ntouch $TOP/archive/a', "?archive/a"),
+        ('[ -n "$1" ] || exec true\ntouch $TOP/archive/a', "?archive/a"),
+        ("cd . || exit 1\ntouch $TOP/archive/a", "!archive/a"),
+        ("mkdir -p $TOP/{archive,small} $TOP/archive/{old,old}", "?archive"),
         ("exit 0\ntouch $TOP/archive/a", ""),
         ("[[ a > $TOP/archive/a ]]; (( 1 > 0 ))", ""),
         ("mkdir -p $TOP/archive/old a/b; echo >/dev/null >$TMPDIR/a >/dev/shm/a 2>&1; rm -f $TOP/archive/a", ""),
@@ -137,6 +141,35 @@ def test_every_sure_word_is_what_bash_makes_of_it(tmp_path, seed):
                 assert all(word in printed[int(command.words[1].text)] for word in sure), text
                 compared += len(sure)
     assert compared > 100
+
+
+def test_the_submitters_own_output_is_no_path_of_the_job(top):
+    with (top / "archive/log").open("a") as log:
+        (top / "p/job/err").symlink_to(f"/proc/self/fd/{log.fileno()}")
+        assert advice(top, f"cat </dev/fd/{log.fileno()} | tee /dev/fd/{log.fileno()} /dev/stdout >err") == ""
+
+
+WRITES = ["touch $A/new", "mkdir -p $A/old", "mkdir -p $A/{old,old}", "mkdir -p $A/$(echo old)", "echo >>$A/log"]
+WRITES += ["echo >/dev/stderr", "cp $OWN/settings $A", "mkdir -p $A/old/$$", "A=.", "echo >own", "cd $A", "cd $OWN"]
+LEAVES = ["exit", "exit 0", "exit 1", "exec true", "eval exit", ". $OWN/leave", "leave() { exit; }; leave"]
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("TOWLINE_SCRIPT_SEEDS", "3"))))
+def test_a_script_that_is_refused_does_change_a_file_outside_or_fails(top, seed):
+    draw, job, refused = random.Random(seed), top / "p/job", 0
+    (job / "leave").write_text('[ -n "$UNSET" ] || exit 0\n')
+    for _ in range(100):
+        lines = ["f() { :; }; A=$TOP/archive; OWN=$PWD"]
+        for line in draw.choices(WRITES * 2 + LEAVES, k=4):
+            lines.append(draw.choice(AROUND).format(line, draw.choice(["true", "false"])))
+        if "!" not in advice(top, text := "\n".join(lines)):
+            continue
+        subprocess.run(["find", top / "archive", "-exec", "touch", "-d", "@1", "{}", "+"], check=True)
+        env = {"TOP": str(top), "PATH": os.defpath}
+        status = subprocess.run(["/bin/bash", "-c", text], cwd=job, env=env, capture_output=True).returncode
+        assert status or any(each.stat().st_mtime > 1 for each in (top / "archive").rglob("*")), text
+        refused += 1
+    assert refused > 3
 
 
 def test_no_text_makes_it_fail(top):

@@ -46,11 +46,14 @@ def note_missed_inputs(client: Client, jobs: Sequence[JobStatus], since: float |
 
 def note_races(client: Client, jobs: Sequence[JobStatus]) -> bool:
     """Returns whether one of the jobs has missed or undone a change by another of its chain, or may have."""
+    doubts = list[str]()
     try:
-        races = client.races(jobs)
+        races = client.races(jobs, doubts.append)
     except StoreError as error:  # the caller can still bring back the files that are within reach
         note(f"the jobs could not be checked for changes that they missed or undid: {error}")
         return True
+    for doubt in doubts[:_MOST_NAMED]:
+        note(doubt)
     for id, finding in list(races.items())[:_MOST_NAMED]:
         note(f"job {id} {finding}")
     return bool(races)

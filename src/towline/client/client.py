@@ -368,9 +368,9 @@ class Client:
         """
         return self._run(late_inputs.missed_inputs(self._session, jobs, since))
 
-    def races(self, jobs: Sequence[JobStatus]) -> dict[JobId, str]:
+    def races(self, jobs: Sequence[JobStatus], on_note: looking.Tell = lambda _: None) -> dict[JobId, str]:
         """How each job has missed or undone a change by another of these, which is of the same chain."""
-        return self._run(late_inputs.races(self._session, jobs))
+        return self._run(late_inputs.races(self._session, jobs, on_note))
 
     def record_uses(self, rivals: Rivals, job: JobStatus, since: float, exempt: Sequence[str]) -> None:
         """This and the next are for the stand-ins: see `workflows/judging.py`."""

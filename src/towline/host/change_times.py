@@ -11,6 +11,7 @@ SETTLED_S = 2.0  # some file systems keep whole seconds
 _NFS, _LUSTRE, _GPFS = 0x6969, 0x0BD00BD0, 0x47504653
 _KEEP_CHANGE_TIMES = {0xEF53, 0x58465342, 0x9123683E, 0x2FC12FC1, _NFS, _LUSTRE, _GPFS}
 _ON_NETWORK = {_NFS, _LUSTRE, _GPFS, 0x19830326, 0x00C36400, 0xAAD7AAEA}  # also BeeGFS, Ceph and PanFS
+_OVERLAY = 0x794C7630
 _AT_FDCWD, _STATX_BTIME = -100, 0x800
 _STATX = struct.Struct("I76xqI164x")  # what it has filled in, and the time of birth
 
@@ -28,6 +29,10 @@ def keeps_change_times(fd: int) -> bool:
 
 def is_on_nfs(fd: int) -> bool:
     return _file_system_of(fd) == _NFS
+
+
+def is_on_overlay(fd: int) -> bool:
+    return _file_system_of(fd) == _OVERLAY
 
 
 def is_on_network(fd: int) -> bool:

@@ -25,7 +25,7 @@ _PYTHONS_TEST = re.compile(r"^([ \t]*)if .*(?:exists|is_?file)\(.*?:(.*(?:\n\1[ 
 class NameUses:
     def __init__(self, texts: Sequence[str] = (), names: Sequence[str] = ()) -> None:
         """As for `ScriptPatterns`."""
-        self._texts, self._file_names = texts, names
+        self._texts, self.file_names = texts, names
         lines = (line for text in texts for line in code_lines(text) if len(line) < LONGEST_LINE)
         code = re.sub(r"(?:(?<=[(,])|(?<=[,=] ))[fr](?=[\"'])|\\?[\"']|[ \t]#.*", "", "\n".join(lines))
         self._code = with_known_values(code)
@@ -37,7 +37,7 @@ class NameUses:
 
     @functools.cached_property
     def patterns(self) -> ScriptPatterns:
-        return ScriptPatterns(self._texts, self._file_names)
+        return ScriptPatterns(self._texts, self.file_names)
 
     @functools.cached_property
     def _tests(self) -> list[tuple[str, str, str]]:

@@ -20,6 +20,7 @@ from towline.protocol.queue_commands import LAUNCHER
 from towline.protocol.software import CACHES_FOLDER, KNOWN_CACHE, MACHINES_PATH, SECRET_PATH, SYSTEM_PATH
 from towline.shell.shell_text import read_script
 from towline.shell.shell_walk import UNKNOWN, Command, ShellWalk, Word, absolute
+from towline.store.tree import follow_links
 
 MEMBER = "{member}"
 _MEMBERS_NUMBER = ("SLURM_ARRAY_TASK_ID", "PBS_ARRAY_INDEX", "PBS_ARRAYID")
@@ -74,7 +75,8 @@ class OutsidePaths:
             for path in changed:
                 if place := self._place_to_write(path.text, is_folder=name == "mkdir"):
                     has_folder = name == "mkdir" or os.path.isdir(self._filled(os.path.dirname(path.text)))
-                    is_sure = command.is_sure and path.is_sure and has_folder
+                    may_exist = name == "mkdir" and _may_exist(self._filled(path.text))
+                    is_sure = command.is_sure and path.is_sure and has_folder and not may_exist
                     advice.writes[place] = advice.writes.get(place, False) or is_sure
             read += (path.text for path in sources)
         tops = _outermost(advice.writes)
@@ -99,12 +101,12 @@ class OutsidePaths:
     def _place_to_write(self, path: str, *, is_folder: bool) -> str | None:
         """The narrowest that will do. None if the job may change the path, or no option would help."""
         known = _known_start(path)
-        if not known or self._is_settled(real := os.path.realpath(self._filled(known))):
+        if not known or self._is_settled(real := _real(self._filled(known))):
             return None
         place, is_whole = known, not _NOT_PLAIN.search(path)
         while not os.path.lexists(self._filled(os.path.dirname(place))):
             place = os.path.dirname(place)
-        folder = os.path.realpath(self._filled(os.path.dirname(place)))
+        folder = _real(self._filled(os.path.dirname(place)))
         if os.path.isdir(real):
             is_unsure = not is_whole and any(is_within(top, real) for top in (self.directory, *self.may_change))
             return None if (is_folder and is_whole) or is_unsure or is_common(real) or not _is_mine(real) else place
@@ -119,12 +121,25 @@ class OutsidePaths:
         if not (known := _known_start(path)) or UNKNOWN in path:
             return None
         matches = itertools.islice(glob.iglob(self._filled(path)), _MOST_MATCHES)
-        for real in map(os.path.realpath, matches):
+        for real in map(_real, matches):
             is_foreign = SYSTEM_PATH.match(real) or SECRET_PATH.search(real) or is_within(self.directory, real)
             if not (is_foreign or self._is_settled(real) or self.is_provided(real)):
-                top = os.path.realpath(self._filled(known))
+                top = _real(self._filled(known))
                 return None if os.path.isdir(top) and (is_common(top) or is_within(self.directory, top)) else known
         return None
+
+
+def _real(path: str) -> str:
+    """It stops in /dev and /proc, whose links lead elsewhere in the job, as /dev/stderr does."""
+
+    def link_at(place: bytes) -> bytes | None:
+        return (
+            None
+            if place.startswith((b"/dev/std", b"/dev/fd", b"/proc/")) or not os.path.islink(place)
+            else os.readlink(place)
+        )
+
+    return os.fsdecode(follow_links(os.fsencode(path), link_at)) or "/"
 
 
 def _known_start(path: str) -> str:
@@ -135,7 +150,7 @@ def _known_start(path: str) -> str:
         return ""
     start = "/".join(known) or "/"
     plain = "/" + os.path.normpath(start).lstrip("/")
-    return plain if os.path.realpath(plain) == os.path.realpath(start) else os.path.realpath(start)
+    return plain if _real(plain) == _real(start) else _real(start)
 
 
 def _uses(command: Command, name: str, fill: Callable[[str], str]) -> tuple[list[Word], list[Word]]:
@@ -157,6 +172,11 @@ def _uses(command: Command, name: str, fill: Callable[[str], str]) -> tuple[list
     elif LAUNCHER.fullmatch(name):  # a model usually writes where it runs
         changed.append(Word(f"{command.directory.text}/{UNKNOWN}", False))
     return changed, read + operands * (name not in _TAKE_ONLY_NAMES)
+
+
+def _may_exist(path: str) -> bool:
+    """Whether something matches, if what the walk could not spell out stands for anything."""
+    return any(glob.iglob(re.sub(rf"\{{.*\}}|{UNKNOWN}", "*", path)))
 
 
 def _outermost(paths: Iterable[str]) -> list[str]:

@@ -1,7 +1,7 @@
 """Finds the patterns in a job's scripts that may explain why it has listed a folder.
 
-What is not known widens a pattern: a variable stands for anything. A listing that nothing here explains is taken to be
-after every name, so whatever this misses can only fail a job.
+What is not known widens a pattern: a variable stands for anything. A listing that nothing here explains may have been
+after every name. `client/stale/listings.py` says what follows from that.
 """
 
 import functools
@@ -15,6 +15,7 @@ from typing import Literal, NamedTuple
 
 from towline.shell.shell_branches import branches_of
 from towline.shell.shell_text import LONGEST_LINE, SHELL, code_lines
+from towline.shell.shell_walk import may_end_well
 from towline.store.tree import Lister
 
 Use = Literal["takes all", "picks one", "idles"]
@@ -71,6 +72,7 @@ class Glob(NamedTuple):
     is_recursive: bool = False
     may_not_run: bool = False  # it stands only in functions and branches, and its command would look at the files
     use: Use = "takes all"
+    is_spelt_out: bool = True  # no variable stands for a part of `wildcard`
 
 
 def with_known_values(code: str, branches: Sequence[range] = ()) -> str:
@@ -118,9 +120,14 @@ class ScriptPatterns:
 
 
 def code_that_surely_runs(text: str) -> str:
-    """Of a shell script: what is in no branch or function, without quotes, and with the values that are known."""
+    """Of a shell script: what is in no branch or function, without quotes, and with the values that are known.
+
+    It ends where the script may have left with a status of 0.
+    """
     code = _without_quotes(_short_code(text))
-    return _outside_branches(with_known_values(code, branches_of(code, with_functions=False)))
+    parts = re.split(r"(?<=[;\n])", with_known_values(code, branches_of(code, with_functions=False)))
+    leaving = (at for at, part in enumerate(parts, 1) if may_end_well(part))
+    return _outside_branches("".join(parts[: next(leaving, None)]))
 
 
 def _short_code(text: str) -> str:
@@ -262,7 +269,8 @@ def _globs_of(word: str, lister: Lister, place: str, is_unsure: bool) -> Iterato
             has_own_folder = not set(own[: at - len(before)]) <= {"."}
             may_be_elsewhere = has_lost_track or (is_unsure and not has_own_folder)
             is_anywhere, goes_on = may_be_elsewhere and not folders, at < len(before) + len(own) - 1
-            yield Glob(folders, _for_fnmatch(name), lister, may_be_elsewhere, is_anywhere, goes_on)
+            glob = Glob(folders, _for_fnmatch(name), lister, may_be_elsewhere, is_anywhere, goes_on)
+            yield glob._replace(is_spelt_out=not _VARIABLE.search(name))
         if name in ("", "..") or re.search(r"[${~]", name):
             folders, has_lost_track = (), True
         elif name != ".":

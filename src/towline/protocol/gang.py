@@ -197,6 +197,7 @@ class Search(Message):
     """-> set[Printer]: who has printed the text as whole words on that node, since the model's start."""
 
     text: str
+    skips_traces: bool = False  # as in `WordSearch`
 
 
 Printer = Literal["a rank", "the model"]  # see pilot/lead/success/check.py

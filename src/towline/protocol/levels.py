@@ -90,7 +90,7 @@ class Since:
     GATHERED_WRITES = 7  # small one-sided writes share a frame, which an earlier rank could not read
     WRITABLE_MAPPINGS = 7  # a process may change one of the job's files through a shared mapping
     CELLS = 7  # splits by node, shared windows and `gethostid` go by the cell, in a job that has cells
-    SUCCESS_FROM_STEPS = 7  # only a step gives the success text, and without MPI a rank may run only one program
+    SUCCESS_FROM_STEPS = 7  # for the success check, a rank without MPI may run only one program
     TRACED_STAY_UNSAVED = 7  # no image holds a Go program, so it is given the submitter's paths
     JUDGED_FOLDER_TIMES = 7  # the times of a folder or a link outside are judged like a file's
     JUDGED_PORTS_AND_PROGRAMS = 7  # a port bound on two nodes, or a look at a replaced program, fails the job

@@ -19,6 +19,7 @@ _IN_QUOTES = re.compile(r"""[^\\"`$]+|\\.?""", re.DOTALL)
 _VARIABLE = re.compile(r"\$([A-Za-z_]\w*|[\d@*#?$!-])")
 _BRACED = re.compile(r"(\w+)(?:(:?[-=?])(.*))?", re.DOTALL)
 _ASSIGNMENT = re.compile(r"([A-Za-z_]\w*)(\+?=|\[)")
+_FAILING_EXIT = re.compile(r"exit [1-9]\d?")
 _OPENERS = {"if", "case", "for", "while", "until", "select", "{"}
 _CLOSERS = {"fi", "esac", "done", "}"}
 _BEFORE_A_COMMAND = {"then", "elif", "else", "do", "!", "time", "command", "builtin"}
@@ -37,7 +38,7 @@ class Command(NamedTuple):
     outputs: list[Word]  # the files of its redirections
     inputs: list[Word]
     directory: Word
-    is_sure: bool  # it stands in no branch, loop or function
+    is_sure: bool  # it stands in no branch, loop or function, and the script cannot have ended well before it
 
 
 def _end_of_group(text: str, at: int, opener: str, closer: str) -> int:
@@ -100,6 +101,8 @@ class ShellWalk:
     _outside_subshells: list[dict[str, Word]] = field(default_factory=list)
     _set_in_functions: set[str] = field(default_factory=set)
     _nesting: int = 0
+    _has_lost_track: bool = False  # code that it could not read has run, which may have ended the script too
+    may_have_ended: bool = False  # and without failing the job
 
     @classmethod
     def starting_with(cls, env: Mapping[str, str], read: Callable[[str], str | None]) -> "ShellWalk":
@@ -118,13 +121,17 @@ class ShellWalk:
                 if token == "(" and len(raw) == 1 and raw[0] not in _OPENERS | _BEFORE_A_COMMAND and "=" not in raw[0]:
                     raw = ["function", *raw]
                 raw = self._without_keywords(raw)
-                runs = not (is_conditional or self._open)
-                if runs and (raw[:1] in (["exit"], ["return"]) or (raw[:1] == ["exec"] and raw[1:])):
+                runs = not (is_conditional or self._open or self.may_have_ended or self._has_lost_track)
+                leaves = raw[:1] == ["exit"] or (raw[:1] == ["exec"] and len(raw) > 1)
+                self.may_have_ended |= leaves and (runs or not _FAILING_EXIT.fullmatch(" ".join(raw)))
+                if runs and raw[:1] in (["exit"], ["return"]):
                     return
                 is_sure &= raw[:1] != ["return"] or "function" in self._open
                 if raw or files:
                     before = dict(self.variables) if is_piped or token in ("|", "|&", "&") else None
                     yield from self._run(raw, files * (raw[:1] != ["[["]), is_sure=runs)
+                    if runs and leaves:
+                        return
                     self.variables, is_piped = before or self.variables, token in ("|", "|&")
                 if token == "||" or (token == "&&" and raw[:1] not in (["mkdir"], ["cd"])):
                     is_conditional = True
@@ -184,6 +191,7 @@ class ShellWalk:
             self._nesting -= 1
         elif name in _MAY_SET_ANYTHING:
             self.variables = {name: Word(each.text, False) for name, each in self.variables.items()}
+            self._has_lost_track = True
 
     def _sourced(self, name: Word) -> str | None:
         path = self._path(name).text
@@ -227,6 +235,14 @@ class ShellWalk:
         name = path.text.rstrip("/") or "/"
         part = os.path.basename(name) if words[0] == "basename" else os.path.dirname(name) or "."
         return Word(UNKNOWN if UNKNOWN in name else part, path.is_sure)
+
+
+def may_end_well(code: str) -> bool:
+    """Whether the script may leave in that code without failing the job, by `exit` or `exec`."""
+    walk = ShellWalk.starting_with({}, lambda _: None)
+    for _ in walk.commands(code, is_sure=False):
+        pass
+    return walk.may_have_ended
 
 
 def absolute(name: Word, directory: Word) -> Word:

@@ -154,6 +154,8 @@ class Sights(msgspec.Struct, omit_defaults=True):
 
     found: dict[int, int] = {}  # the inputs that it has tested, opened or followed, by their indexes
     listed: dict[bytes, dict[Lister, int]] = {}  # by the folder's absolute path
+    # Likewise, for shells other than that of the job's script: by the name of the file that each ran, or by no name.
+    shells: dict[bytes, dict[bytes, int]] = {}
     touched: dict[bytes, int] = {}  # like `Tree.looks`, where it then made the file with `touch`
     script: bytes = b""  # the start of its text, which tells what those were for
     appending: set[int] = set()  # the ids of the files that Fortran has opened at their ends

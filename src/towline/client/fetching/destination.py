@@ -33,8 +33,9 @@ from towline.client.fetching.record import (
     written_by_runs,
 )
 from towline.client.fetching.site_copies import refuse_to_move
+from towline.client.fetching.sweeps import without_swept
 from towline.client.fetching.transfer import LocalCopies, Transfer, naming
-from towline.client.fetching.view import Items, Source, View
+from towline.client.fetching.view import Item, Items, Source, View, is_here
 from towline.host.tasks import uninterrupted
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.jobs import ENDED, JobStatus
@@ -414,8 +415,10 @@ def _plan(
         outdated = following.outdated(record, descent if has_their_files else Descent(job), sent, wanted)
         if part.places.kind is Kind.FILES:  # the record's other paths are the submitted directory's
             outdated = {real: item for real, item in outdated.items() if real in part.places.files}
+        if mirrors:
+            sent, wanted = without_swept(sent, wanted, view, record, job)
         if fetch.replays and arrival and arrival.has_had_files:
-            sent, wanted = _only_removals(sent, wanted) if arrival.lacks_removals else ({}, {})
+            sent, wanted = _left_to_do(sent, wanted, bool(arrival.came_with)) if arrival.lacks_removals else ({}, {})
         if fetch.patterns:
             left_out = wanted.keys() - (wanted := narrowed(sent, wanted, record, fetch.patterns)).keys()
             if mirrors:  # what is not chosen is not removed either
@@ -439,11 +442,21 @@ def _plan(
         raise Refusal(f"cannot write {os.fsdecode(error.filename or root)}: {error.strerror}") from None
 
 
-def _only_removals(sent: Items, wanted: Items) -> tuple[Items, Items]:
-    """Of a job whose files a fetch has brought. Whatever has been done to those since then holds."""
-    folders = {real: item for real, item in wanted.items() if isinstance(item.entry, Directory)}
-    kept = {real: item for real, item in sent.items() if real in folders and isinstance(item.entry, Directory)}
-    return {real: item for real, item in sent.items() if real in kept or real not in wanted}, kept
+def _left_to_do(sent: Items, wanted: Items, came_with_follower: bool) -> tuple[Items, Items]:
+    """Of a job whose files a fetch has brought: its removals. Whatever has been done to its files since then holds.
+
+    A follower's fetch has left an input as it was if that follower removed it. The job's version is then still due,
+    since the follower's removal knows only that.
+    """
+
+    def is_due(real: bytes, item: Item) -> bool:
+        if isinstance(item.entry, Directory):
+            return isinstance(sent[real].entry, Directory)
+        return came_with_follower and is_here(sent[real], real)
+
+    due = {real: item for real, item in wanted.items() if real in sent and is_due(real, item)}
+    due |= {real: sent[real] for real, item in due.items() if isinstance(item.entry, Directory)}
+    return {real: item for real, item in sent.items() if real in due or real not in wanted}, due
 
 
 def _superseded(record: Record, descent: Descent, follower: int, paths: set[bytes]) -> set[bytes]:

@@ -158,7 +158,7 @@ class View:
         self.retried: set[bytes] = set()  # files that are due an earlier job's lines, and may have its first try's
         self.bytes_before_rows: dict[bytes, int] = {}  # by file: where the earlier jobs' lines begin in the input
         self.gaps: dict[bytes, Gap] = {}  # by file
-        self._still_had_by = still_had_by
+        self._still_had_by, self._sights = still_had_by, output.sights
         self._earlier_put: dict[bytes, int] = {}  # like `Snapshot.put`, for the jobs that this one follows
         if had_in and inputs.history:
             self._take_back(inputs, had_in)
@@ -345,6 +345,10 @@ class View:
     def _moved(self, path: bytes) -> bytes:
         return self._destination + path[len(self.directory) :]
 
+    def may_have_listed(self, real: bytes) -> bool:
+        """Only a batch script's job records that."""
+        return self._sights is None or self.in_job(real) in self._sights.listed
+
     def in_job(self, real: bytes) -> bytes:
         return self.directory + real[len(self._destination) :] if is_within(real, self._destination) else real
 
@@ -374,6 +378,9 @@ class View:
             with contextlib.suppress(OSError):
                 if is_as(written.entry, written.mtime_ns, os.lstat(target), target):
                     return True
+        is_of_writes = self._paths is not None and target in (*self._paths.written, *self._paths.written_files)
+        if is_of_writes and not os.path.lexists(target) and item and isinstance(item.entry, File):  # as a rotated log
+            return not item.is_same(self.before.get(target))
         appends = item and item.was_only_appended_to and os.path.isfile(target) and not os.path.islink(target)
         return bool(appends) or self._is_as_sent(target) or is_here(item, target)
 

@@ -23,6 +23,7 @@ from towline.store.tree import (
     WAS_PUT,
     Directory,
     File,
+    Lister,
     Sights,
     Symlink,
     Tree,
@@ -138,7 +139,7 @@ class JobUses:
 
     @functools.cached_property
     def reads(self) -> dict[bytes, int]:
-        """To find that a file is empty is to read it."""
+        """To find that a file is empty is to read it, and so is to move it, which passes that version on."""
         entries = self.before.entries
         reads = {path: at for path, at in self._by_path(self.output.reads).items() if isinstance(entries[path], File)}
         for path, at_ns in self._by_path(self._sights.found).items():
@@ -146,7 +147,16 @@ class JobUses:
                 is_tested = self.scripts.writes_if_empty if path in self.writes else self.scripts.tests_size_of
                 if is_tested(name_of(path)):
                     reads[path] = max(at_ns, reads.get(path, 0))
-        return reads
+        return reads | {path: max(at_ns, reads.get(path, 0)) for path, at_ns in self._moves()}
+
+    def _moves(self) -> Iterator[tuple[bytes, int]]:
+        """The files that it has left, as they were, under other names only."""
+        inputs, output = list(self.before.entries.items()), self.output
+        for new, at, placed_ns in zip(self.after.entries.values(), output.origins, output.placed_ns, strict=False):
+            is_unchanged = 0 <= at < len(inputs) and isinstance(new, File) and new.mtime_ns == inputs[at][1].mtime_ns
+            if is_unchanged and (path := inputs[at][0]) not in self.kept_inodes and self.counts(path):
+                left_ns = self.writes[path].at_ns if path in self.writes else placed_ns
+                yield path, min(placed_ns, left_ns) - 1  # before its own change, which would hide a rival's
 
     @functools.cached_property
     def opened(self) -> dict[bytes, int]:
@@ -181,7 +191,7 @@ class JobUses:
             found[link] = max(at_ns, found.get(link, 0))
         return found
 
-    def found(self) -> dict[bytes, int]:
+    def found(self, *, surely: bool = False) -> dict[bytes, int]:
         """The inputs that it saw to be there. Not those that it changed, since `rm -f` and `mkdir -p` look first.
 
         `ls restart_* | tail -n 1` tests every name on the way to the one that the job wants. So a name that a listing
@@ -192,7 +202,8 @@ class JobUses:
         for folder, place in self._listed.items():
             for name, path in ((name, folder + b"/" + os.fsencode(name)) for name in place.used_ns):
                 is_folder = isinstance(entries.get(self.before.resolve(path)), Directory)
-                if taken_ns := self.listings[folder].taken_ns(name, is_folder=is_folder):
+                listing = self.listings[folder].sure if surely else self.listings[folder]
+                if taken_ns := listing.taken_ns(name, is_folder=is_folder):
                     found[path] = max(taken_ns, found.get(path, 0))
                 elif name not in spelt:
                     found[path] = min(found.get(path, 0), opened_ns := self._reached_ns(path))
@@ -240,7 +251,14 @@ class JobUses:
     @functools.cached_property
     def listings(self) -> dict[bytes, Listing]:
         """By folder."""
-        return {path: listing_of(each, self._sights.listed[path], self.scripts) for path, each in self._listed.items()}
+        return {path: listing_of(each, self._listers_of(path), self.scripts) for path, each in self._listed.items()}
+
+    def _listers_of(self, folder: bytes) -> dict[Lister, int]:
+        """No pattern explains a shell that ran a text which has not been read, as one from `make` does."""
+        listers, shells = dict(self._sights.listed[folder]), self._sights.shells.get(folder, {})
+        for at_ns in (at_ns for script, at_ns in shells.items() if os.fsdecode(script) not in self.scripts.file_names):
+            listers["other"] = max(at_ns, listers.get("other", 0))
+        return listers
 
     @functools.cached_property
     def _listed(self) -> dict[bytes, Folder]:
@@ -258,6 +276,13 @@ class JobUses:
             paths = list(map(os.fsdecode, (folder, *others)))
             folders[folder] = Folder(paths, folder == self.before.directory, used_ns, missed[folder])
         return folders
+
+    @functools.cached_property
+    def new_folders(self) -> dict[bytes, int]:
+        """When it made each. The outputs of earlier releases do not say."""
+        entries = zip(self.after.entries.items(), self.output.placed_ns, strict=False)
+        folders = {path: at_ns for (path, entry), at_ns in entries if at_ns and isinstance(entry, Directory)}
+        return {path: at_ns for path, at_ns in folders.items() if path not in self.before.entries and self.counts(path)}
 
     @functools.cached_property
     def writes(self) -> dict[bytes, Write]:

@@ -381,7 +381,7 @@ def _forked_chains(jobs: Sequence[JobStatus]) -> list[list[JobStatus]]:
     return [chain for chain in chains.values() if len({job.submitter for job in chain}) < len(chain)]
 
 
-async def races(session: Session, jobs: Sequence[JobStatus]) -> dict[JobId, str]:
+async def races(session: Session, jobs: Sequence[JobStatus], tell: Callable[[str], object]) -> dict[JobId, str]:
     """What each job did for which it does not pass, with the others of its chain among these as its rivals."""
     findings, follows = dict[JobId, str](), defaultdict[JobId, list[JobId]](list)
     for job in sorted(jobs, key=lambda job: int(job.id)):
@@ -396,5 +396,8 @@ async def races(session: Session, jobs: Sequence[JobStatus]) -> dict[JobId, str]
                     await uses.read_scripts(session)
                     await asyncio.to_thread(rivals.add, uses, 0.0)
                     rivals.note_ancestors(job.id, follows.__getitem__)
+                    rivals.note_order(job.id, follows[job.id])
             findings |= {job.id: await rivals.judge(session, job.id) for job in chain}
+            for doubt in rivals.doubts.values():
+                tell(doubt)
     return {id: finding for id, finding in findings.items() if finding}

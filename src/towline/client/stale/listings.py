@@ -1,7 +1,8 @@
 """Which names a job may have been after when it listed a folder. Those count if they have come or gone by then.
 
 The calls do not say what a listing was for. If patterns in the job's scripts explain why that program has listed that
-folder, the names that match count. Otherwise all do.
+folder, the names that match count. Otherwise all may. Only a name that matches a pattern with no unknown part was
+surely sought, and `rivals.py` lets another job's file pass in doubt.
 """
 
 import fnmatch
@@ -32,6 +33,11 @@ class Listing(msgspec.Struct, array_like=True):
     patterns: dict[str, int]
     # Those for which a name that has gone counts too. A job that picks one name is judged by its use of that.
     taken_whole: dict[str, int] = {}
+    sure_part: "Listing | None" = None  # None if that is all of it, as in the records of earlier releases
+
+    @property
+    def sure(self) -> "Listing":
+        return self.sure_part or self
 
     def sought_ns(self, name: str, *, may_be_folder: bool = True) -> int:
         """0 if the job was not after that name."""
@@ -48,22 +54,23 @@ def _matched_ns(patterns: Mapping[str, int], name: str, may_be_folder: bool) -> 
 
 
 def listing_of(folder: Folder, times_ns: Mapping[Lister, int], scripts: NameUses) -> Listing:
-    listing = Listing({}, {})
+    listing = Listing({}, {}, Listing({}, {}))
 
-    def note(pattern: str, at_ns: int, *, is_whole: bool) -> None:
-        for patterns in (listing.patterns, listing.taken_whole)[: 1 + is_whole]:
-            patterns[pattern] = max(patterns.get(pattern, 0), at_ns)
+    def note(pattern: str, at_ns: int, *, is_whole: bool, is_sure: bool) -> None:
+        for each in (listing, listing.sure)[: 1 + is_sure]:
+            for patterns in (each.patterns, each.taken_whole)[: 1 + is_whole]:
+                patterns[pattern] = max(patterns.get(pattern, 0), at_ns)
 
     for lister, listed_ns in times_ns.items():
         globs = _globs_at(folder, [each for each in scripts.patterns.globs if _may_be(lister, each.lister)])
         if not globs or any(_may_be(lister, each) for each in scripts.patterns.unexplained):
-            note(_ANY_NAME, listed_ns, is_whole=True)
+            note(_ANY_NAME, listed_ns, is_whole=True, is_sure=False)
         for glob in (each for each in globs if each.use != "idles"):
             pattern = f"(?!.*/){fnmatch.translate(glob.wildcard)}"
             pattern = fnmatch.translate(glob.wildcard + "/") if glob.is_for_folders else pattern
             # With several patterns, the last listing may have been for another. This one's came before its names' use.
             uses_ns = filter(None, map(folder.used_ns.get, _matches(glob, folder.used_ns) if globs[1:] else ()))
-            note(pattern, min([listed_ns, *uses_ns]), is_whole=glob.use == "takes all")
+            note(pattern, min([listed_ns, *uses_ns]), is_whole=glob.use == "takes all", is_sure=glob.is_spelt_out)
     return listing
 
 

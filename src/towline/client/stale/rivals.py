@@ -5,6 +5,8 @@ Two of them are rivals if neither has had the other's changes. A job does not pa
 2. it looked in vain for a file after a rival had made it, by name or in a listing, and did not make an equal one, or
 3. it and a rival both replaced a file, and the versions differ or both had read the old one.
 
+A listing that only may have been after a rival's name passes with a note, if a queue could have run it first.
+
 If the reader has passed before the writer is recorded, the writer carries the failure. The record is a database, since
 each poll of the stand-ins is a process of its own, and a member must not cost a look at all others of its array.
 """
@@ -33,6 +35,7 @@ from towline.store.tree_content import StoredContent
 from towline.store.tree_namespace import Named, shown
 
 _FOUND, _LISTED = b"?", b"*"  # before a path: only what kind of thing is there matters, or which names are new in it
+_MAYBE_FOUND = b"~"  # like _FOUND, for a name that a listing in doubt has shown
 _HELD = b"<"  # likewise: the file was open, so only a write to that very file matters
 # A key is a path, one of those, or a shape of store/looks.py. No change before `after_ns` matters to that job.
 _SCHEMA = """
@@ -77,6 +80,8 @@ class _Job(msgspec.Struct):
     finding: str  # of a change of the user's
     back_at: float = math.inf
     knows_ancestors: bool = False  # its inputs name the jobs that it has had
+    awaited: set[int] = set()  # the jobs that its dependencies name
+    is_of_tool: bool = False  # Cylc or Snakemake has submitted it, which knew of no end that a poll had not reported
 
     def has_had(self, other: "_Job") -> bool:
         return other.id == self.id or other.id in self.had or other.back_at < self.since_at
@@ -94,6 +99,7 @@ class Rivals:
     def __init__(self, database: sqlite3.Connection) -> None:
         self._database = database
         self.repeated_at: dict[JobId, float] = {}  # when a script named like that job's was last submitted from there
+        self.doubts: dict[JobId, str] = {}  # by job: a note on a listing that has passed in doubt
 
     @classmethod
     @contextlib.contextmanager
@@ -124,7 +130,7 @@ class Rivals:
             if path in uses.kept_inodes:
                 writes.append((id, _HELD + path, write.at_ns, 0, False, change))
             if old and (type(old) is not type(new) or isinstance(new, Symlink)):
-                writes.append((id, _FOUND + path, write.at_ns, 0, False, change))
+                writes += [(id, kind + path, write.at_ns, 0, False, change) for kind in (_FOUND, _MAYBE_FOUND)]
             for name in (path, *parents_of(path)) if new else ():
                 if name in new_names or name in uses.before.entries or name == uses.before.directory:
                     break
@@ -132,16 +138,22 @@ class Rivals:
                 plain = File(name) if isinstance(uses.after.entries.get(name), File) else None
                 made = encode(_Change(name, None, plain, False, False))
                 writes.append((id, _LISTED + os.path.dirname(name), write.at_ns, 0, False, made))
+        for path, at_ns in uses.new_folders.items():
+            made = encode(_Change(path, None, uses.after.entries[path], False, False))
+            keys = [path] + [_LISTED + os.path.dirname(path)] * (path not in new_names)
+            writes += [(id, key, at_ns, 0, False, made) for key in keys]
         used = [
             (id, key, at_ns, uses.replaced_ns(key), encode(uses.before.entries.get(key)))
             for key, at_ns in (uses.looks | uses.reads | uses.held_since).items()
-            if job.state == "completed" and at_ns != WAS_PUT and key not in own_shapes
+            if job.state == "completed" and at_ns != WAS_PUT and key not in own_shapes and key not in uses.new_folders
         ]
         if job.state == "completed":
             for path, at_ns in uses.held_since.items():
                 used.append((id, _HELD + path, uses.reads[path], at_ns, encode(uses.before.entries[path])))
-            for path, at_ns in uses.found().items():
-                used.append((id, _FOUND + path, at_ns, uses.replaced_ns(path), encode(uses.before.entries[path])))
+            sure = uses.found(surely=True)
+            for kind, found in ((_FOUND, sure), (_MAYBE_FOUND, dict(uses.found().items() - sure.items()))):
+                for path, at_ns in found.items():
+                    used.append((id, kind + path, at_ns, uses.replaced_ns(path), encode(uses.before.entries[path])))
             for path, listing in (each for each in uses.listings.items() if each[1].patterns):
                 names = {*uses.before.names_in(path), *uses.after.names_in(path)}
                 used.append((id, _LISTED + path, max(listing.patterns.values()), 0, encode((listing, names))))
@@ -177,6 +189,12 @@ class Rivals:
         with self._database as database:
             if (job := self._job(int(id))) and not job.had.issuperset(others := set(others)):
                 job.had.update(others)
+                database.execute("UPDATE jobs SET facts = ? WHERE job = ?", (msgspec.msgpack.encode(job), job.id))
+
+    def note_order(self, id: JobId, awaited: Iterable[JobId], *, is_of_tool: bool = False) -> None:
+        with self._database as database:
+            if job := self._job(int(id)):
+                job.awaited, job.is_of_tool = set(map(int, awaited)), is_of_tool
                 database.execute("UPDATE jobs SET facts = ? WHERE job = ?", (msgspec.msgpack.encode(job), job.id))
 
     def not_back(self) -> list[JobId]:
@@ -233,11 +251,28 @@ class Rivals:
                     may_hold = not change.is_append or writer.back_at < job.submitted_at
                     is_held = found and found.mtime_ns >= at_ns and may_hold
                     versions = _Versions(session, change.path, job, writer)
-                    if not is_held and await versions.differ(found, change, self._own(job, key)):
-                        return _describe(found, change, writer.id, "found" if key.startswith(_FOUND) else "read")
-                if not change.is_append and key.removeprefix(_FOUND).removeprefix(_HELD) == change.path:
+                    is_stale = not is_held and await versions.differ(found, change, self._own(job, key))
+                    is_in_doubt = key.startswith(_MAYBE_FOUND)
+                    if is_stale and not (is_in_doubt and self._passes_in_doubt(job, writer, change.path)):
+                        verb = "found" if is_in_doubt or key.startswith(_FOUND) else "read"
+                        return _describe(found, change, writer.id, verb)
+                if not change.is_append and key.lstrip(_FOUND + _MAYBE_FOUND + _HELD) == change.path:
                     break
         return ""
+
+    def _passes_in_doubt(self, job: _Job, writer: _Job, path: bytes) -> bool:
+        """Only if a queue could have run the job before the writer. It then gets a note."""
+        awaited = filter(None, map(self._job, job.awaited))
+        if writer.id in job.awaited or any(writer.id in each.had for each in awaited):
+            return False
+        if not job.is_of_tool and (writer.ended_at or math.inf) < job.submitted_at:
+            return False
+        self.doubts.setdefault(
+            str(job.id),
+            f"job {job.id} listed {shown(os.path.dirname(path))} as it was before job {writer.id} made or removed"
+            f" {shown(path)}. If it was after that name, let it wait for that job",
+        )
+        return True
 
     def _rival(self, job: _Job, id: int) -> _Job | None:
         other = self._job(id) if id not in job.had else None
@@ -248,10 +283,12 @@ class Rivals:
         for _, _, writer_id, at_ns, what in rows:
             made = msgspec.msgpack.decode(what, type=_Change)
             folder, name = os.path.split(path := made.path)
-            listed_ns = listing.sought_ns(os.fsdecode(name), may_be_folder=not isinstance(made.new, File))
-            if name not in names and at_ns <= listed_ns and self._rival(job, writer_id):
+            for each in (listing.sure, listing) if name not in names else ():
+                listed_ns = each.sought_ns(os.fsdecode(name), may_be_folder=not isinstance(made.new, File))
+                if at_ns > listed_ns or not (writer := self._rival(job, writer_id)):
+                    continue
                 removals = self._database.execute(_WRITES_BETWEEN, (_FOUND + path, at_ns, listed_ns)).fetchall()
-                if not removals:
+                if not removals and (each is listing.sure or not self._passes_in_doubt(job, writer, path)):
                     what = f"listed {shown(folder)} and did not find {shown(path)}, though job {writer_id} had made it"
                     return f"{what} by then. Each job works on a copy of the directory. {_ADVICE}"
         return ""

@@ -3,11 +3,13 @@
 An inode's number alone would not do, since ext4 gives it again after `rm -r`, and a device's changes with each mount.
 """
 
+import contextlib
 import enum
 import os
 from collections.abc import Sequence
 
-from towline.host.change_times import birth_ns
+from towline.client.fetching.transfer import opened
+from towline.host.change_times import birth_ns, is_on_overlay
 from towline.store.tree import parents_of
 
 Identity = tuple[int, int]  # the inode's number, and its time of birth or 0
@@ -34,6 +36,9 @@ def _is_same(then: Identity, now: Identity | None) -> bool:
 def identities_of(directory: str) -> list[Identity]:
     """Of the directory, and of those above it on the same file system."""
     real = os.path.realpath(os.fsencode(directory))
+    with contextlib.suppress(OSError), opened(real, os.O_RDONLY) as fd:
+        if is_on_overlay(fd):  # a directory of a container's image is born again when it first changes, so let it
+            os.fchown(fd, -1, -1)
     device, identities = os.stat(real).st_dev, []
     for path in (real, *parents_of(real)):
         if os.stat(path).st_dev != device or not (identity := _identity_of(path)):

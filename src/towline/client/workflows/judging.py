@@ -30,8 +30,11 @@ class Judge:
         self._client, self._ledger, self._statuses = client, ledger, statuses
         self._has_others = False
 
-    def finding(self, entry: Entry, job: JobStatus) -> str:
-        """Why the job does not pass, if so. Call it before its files come back, which hides what the user has done."""
+    def finding(self, entry: Entry, job: JobStatus) -> tuple[str, list[str]]:
+        """Why the job does not pass, if so, and notes on what is in doubt.
+
+        Call it before its files come back, which hides what the user has done.
+        """
         with Rivals.open(self._ledger.rivals) as rivals:
             try:
                 self._record(rivals, entry, job)
@@ -41,7 +44,7 @@ class Judge:
             if not self._has_others:
                 self._record_others(rivals)
             finding = self._client.judge(rivals, job.id)
-        return finding and f"it {finding}"
+        return finding and f"it {finding}", list(rivals.doubts.values())
 
     def _record_others(self, rivals: Rivals) -> None:
         """Also those that nobody has asked about, so that a stale reader fails itself wherever it can."""
@@ -72,6 +75,7 @@ class Judge:
             exempt += own_folders(is_cylc=bool(entry.status_file)) if entry.is_of_tool else ()
             rivals.repeated_at[job.id] = self._last_submissions.get(_loop_of(entry), 0.0)
             self._client.record_uses(rivals, job, entry.copied_at, exempt)
+            rivals.note_order(job.id, entry.follows, is_of_tool=entry.is_of_tool)
         if not entry.copied_at:  # an earlier release has submitted it, or its chain
             rivals.note_ancestors(job.id, self._follows)
         if entry.fetched:

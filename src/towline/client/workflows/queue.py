@@ -246,7 +246,8 @@ class Queue:
                     _end(entry, "FAILED", _REMOVED)
                     continue
                 entry.made_at, entry.job_ended_at = job.submitted_at, job.ended_at
-                if not entry.started_at and job.incarnations and job.state not in ("queued", "starting"):
+                has_run = job.checkpoints or job.saved_s or job.state not in ("queued", "starting")
+                if not entry.started_at and job.incarnations and has_run:
                     self._start(entry, job)
                 if job.state not in ENDED:
                     entry.reason = job.reason or ""
@@ -296,9 +297,11 @@ class Queue:
             has_earlier = job.snapshot and job.inputs and (entry.follows or entry.builds_on)
             if self._awaits_others(entry, had := self._client.jobs_had_by(job) if has_earlier else []):
                 return
-            finding = judge.finding(entry, job) if job.snapshot else ""
+            finding, doubts = judge.finding(entry, job) if job.snapshot else ("", [])
             problem = self._bring_back(entry, job, had, legs_follow) if job.snapshot else ""
             problem = problem or (self._what_it_lacked(entry) if job.state == "completed" else "") or finding
+            for doubt in doubts:
+                _log(entry, doubt)
             state = "FAILED" if problem and job.state == "completed" else job.state.upper()
             if entry.status_file and job.snapshot:
                 path, lines = Path(entry.directory, entry.status_file), self._status_lines(entry)
@@ -430,7 +433,7 @@ def _is_result(entry: Entry, path: str) -> bool:
 
 
 def _not_in_place(entry: Entry, unreached: Mapping[Path, Path]) -> str:
-    for path in (path for path in unreached if _is_result(entry, str(path))):
+    for path in (path for path in unreached if os.path.lexists(path) and _is_result(entry, str(path))):
         return (
             f"it wrote {path}, which another job or program has changed since its submission, so its version is"
             f" {unreached[path]}. Give each job its own file, or let one job wait for the other"

@@ -200,6 +200,8 @@ class Workspace:
         replica.file_table.header.has_rivals = replica.uses.keeps_reads
         replica.uses.has_success_check = spec.success is not None
         replica.uses.script = context.run_dir / SCRIPT_FILE if spec.queue else None
+        own_names = (SCRIPT_FILE, spec.queue.command, *spec.programs[0].argv) if spec.queue else ()
+        replica.uses.script_names = {os.path.basename(os.fsencode(each)) for each in own_names} - {b""}
         replica.uses.read_earlier = set(files.tree.reads if saved else ())
         if saved and context.node == 0:
             replica.uses.looks, replica.uses.reads = dict(files.tree.looks), dict(files.tree.reads)

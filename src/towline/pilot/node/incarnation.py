@@ -308,8 +308,8 @@ class NodeIncarnation:
                 return pace
             case gang.ListLooks(after=after):
                 return self.context.looks[after:]
-            case gang.Search(text=text):
-                return await self._output.contains(text)
+            case gang.Search(text=text, skips_traces=skips_traces):
+                return await self._output.contains(text, skips_traces=skips_traces)
             case gang.CountPrograms():
                 return self._output.most_programs()
             case gang.SearchBeforeStart(text=text):

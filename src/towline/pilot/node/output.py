@@ -7,6 +7,7 @@ checkpoint held, which stays in the store, followed by this incarnation's spool.
 import asyncio
 import contextlib
 import fcntl
+import functools
 import os
 import random
 import resource
@@ -78,8 +79,8 @@ class Spool:
         with self._path.open("rb") as file:
             return start + os.pread(file.fileno(), most_bytes - len(start), max(0, offset - len(self._rest)))
 
-    async def contains(self, text: str, offset: int, end: int | None) -> bool:
-        end, search = self.size_bytes if end is None else end, WordSearch(text)
+    async def contains(self, text: str, offset: int, end: int | None, *, skips_traces: bool = False) -> bool:
+        end, search = self.size_bytes if end is None else end, WordSearch(text, skips_traces=skips_traces)
         while offset < end and (data := await self.read(offset, min(CHUNK_BYTES, end - offset))):
             if search.feed(data):
                 return True
@@ -264,8 +265,7 @@ class Output:
         self._drain()
         for spool in self._spools[rank]:
             spool.counts_from, spool.model_ends_at = spool.size_bytes, None if is_model else 0
-        if is_model:
-            self._spools[rank][0].programs = -1
+        self._spools[rank][0].programs = -1 if is_model else min(self._spools[rank][0].programs, 0)
 
     def note_program(self, rank: int, *, is_first: bool) -> None:
         stdout = self._spools[rank][0]
@@ -277,15 +277,16 @@ class Output:
             if spool.model_ends_at is None:
                 spool.model_ends_at = spool.size_bytes
 
-    async def contains(self, text: str) -> set[Printer]:
+    async def contains(self, text: str, *, skips_traces: bool = False) -> set[Printer]:
         """Who has printed it as whole words. The `before` step does not speak for the program."""
         self._drain()
         printers: set[Printer] = set()
         for spool in self._spools_of_ranks():
-            if await spool.contains(text, spool.counts_from, spool.model_ends_at):
+            contains = functools.partial(spool.contains, text, spool.counts_from, skips_traces=skips_traces)
+            if await contains(spool.model_ends_at):
                 return {"the model"}
             has_more = spool.model_ends_at is not None
-            if "a rank" not in printers and has_more and await spool.contains(text, spool.counts_from, None):
+            if "a rank" not in printers and has_more and await contains(None):
                 printers.add("a rank")
         return printers
 

@@ -5,6 +5,7 @@ something else (client/stale/late_inputs.py). native/files/uses.c logs them.
 """
 
 import contextlib
+import itertools
 import os
 import re
 import stat
@@ -40,6 +41,7 @@ from towline.store.paged.names import OUTPUT_TOPS, input_index, is_input, path_i
 from towline.store.tree import MOST_GIVEN, WAS_PUT, Lister, Sights
 
 _MOST_RECENT_LOOKS = 64  # that a `touch` can answer
+_MOST_SHELLS = 200  # that are told apart for one folder
 _MOST_SCRIPT_BYTES = 1 << 16
 _SHELL = re.compile(rb"(ba|da|k|z|t?c)?sh")
 _TIDYING = (b"rm", b"du", b"chmod", b"chgrp", b"chown", b"make")  # `make` also looks for the names that it needs
@@ -67,6 +69,7 @@ def joined_sights(of_nodes: Iterable[Sights | None]) -> Sights | None:
     for part in parts:
         sights.script = sights.script or part.script
         sights.appending |= part.appending
+        sights.shells |= {path: last_times([each, sights.shells.get(path, {})]) for path, each in part.shells.items()}
         sights.listed |= {path: last_times([each, sights.listed.get(path, {})]) for path, each in part.listed.items()}
     return sights
 
@@ -75,6 +78,16 @@ def _lister(program: bytes) -> Lister:
     if _SHELL.fullmatch(program):
         return "shell"
     return "python" if program.startswith(b"python") else _LISTERS.get(program, "other")
+
+
+def _script_among(arguments: Sequence[bytes]) -> bytes:
+    """The file that a shell runs. Empty if its text came after `-c`, or from its input."""
+    for before, word in itertools.pairwise([b"", *arguments]):
+        if re.fullmatch(rb"-[a-z]*[cs][a-z]*", word):
+            break
+        if not (word.startswith((b"-", b"+")) or re.fullmatch(rb"[-+][a-z]*o", before)):
+            return word
+    return b""
 
 
 def _lists_idly(program: bytes, output: int) -> bool:
@@ -91,6 +104,7 @@ class Uses:
         self.reads: dict[int, int] = {}
         self.sights = Sights()
         self.script: RunPath | None = None  # it exists once the script has started on this node
+        self.script_names = set[bytes]()  # under which a shell may run it
         self.given: tuple[list[str], dict[str, str]] | None = None  # the script's arguments and variables
         self.read_earlier = set[int]()  # the indexes of the inputs that any node had read before the restore
         self._opened = set[int]()  # or rewound since the restore, after which a read that goes on is logged again
@@ -159,14 +173,18 @@ class Uses:
         for (start, path), time_ns in last.items():
             if start in self._model.inodes:
                 self._note_look(self._model.path(start, path), time_ns)
-        for kind, folder, output, _, time_ns, _, _, program in records if self.keeps_reads else ():
-            if kind == LISTED | TIMED and not _lists_idly(program, output):
-                self._note_listing(folder, _lister(program), time_ns)
+        for kind, folder, output, _, time_ns, _, _, command in records if self.keeps_reads else ():
+            if kind == LISTED | TIMED and not _lists_idly((words := command.split(b"/"))[0], output):
+                self._note_listing(folder, _lister(words[0]), words[1:], time_ns)
 
-    def _note_listing(self, folder: int, lister: Lister, time_ns: int) -> None:
+    def _note_listing(self, folder: int, lister: Lister, arguments: list[bytes], time_ns: int) -> None:
+        """A process of an earlier release gives no `arguments`, and any other at least an empty one."""
         key, listed = folder in self._model.inodes and self._key_of(self._model.path(folder, b".")), self.sights.listed
         if key and (is_input(folder) or len(listed) < MOST_PATHS or os.path.dirname(key) in listed):
             listed.setdefault(os.path.dirname(key), {})[lister] = time_ns
+            if lister == "shell" and arguments and (script := _script_among(arguments)) not in self.script_names:
+                shells = self.sights.shells.setdefault(os.path.dirname(key), {})
+                shells[script if len(shells) < _MOST_SHELLS else b""] = time_ns
 
     def _note_removal(self, path_in_job: bytes, inode: Inode, time_ns: int) -> None:
         """Folders always find room, since the move of one ends all the paths below it once more."""

@@ -25,6 +25,7 @@ from towline.pilot.lead.scripts.launcher_calls import PendingCall
 from towline.pilot.lead.scripts.step_queue import StepQueue
 from towline.pilot.lead.scripts.step_streams import Outlets, StepInput, StepOutput
 from towline.pilot.lead.success.last_steps import LastSteps, StepWords
+from towline.pilot.lead.success.script_logs import sizes_of_logs
 from towline.pilot.node.scripts.saved_steps import FrozenSteps
 from towline.pilot.node.scripts.stand_ins import Action, Call, CannotLaunch, Instruction, Launcher
 from towline.pilot.node.scripts.step_places import StepPlaces
@@ -325,6 +326,8 @@ class LaunchedSteps:
             return self._release(live, _CANCELLED)
         step = self._placed[saved.number]
         await self._gang.own.files.flush()  # so that its ranks see what the script has written
+        if self._spec.queue and saved.words and saved.words.place == 1 and self.last.log_sizes is None:
+            self.last.log_sizes = await sizes_of_logs(self._gang)
         async with self._around.between_cuts():
             saved.input = StepInput.of(step)
             self._around.before_start()

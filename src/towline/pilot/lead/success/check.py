@@ -6,14 +6,16 @@ copy or edit it. So:
 
 1. Only what is written after the model's start counts: see `pilot/node/success/mpi_start.py`. Without MPI and
    without steps, that is the end of `before`.
-2. In a batch script with steps, the last must give the text itself, and the script never can: see `last_steps.py`.
+2. In a batch script with several steps, the last must give the text itself: see `last_steps.py`. After its only step,
+   the script may give it too, as in `srun ./model && echo OK`.
 3. Words that no MPI program gave itself fail the job whenever they *may* be an old log's, a shell's trace, or those of
    an earlier one of a rank's programs.
 """
 
 import asyncio
+import functools
 import os
-from collections.abc import Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from pathlib import Path
 
 from towline.pilot.files.replica.counted_writes import IN_A_STEP, OF_THE_MODEL, PUT
@@ -22,6 +24,7 @@ from towline.pilot.lead.gang import Gang
 from towline.pilot.lead.success.copies import copied_ranges
 from towline.pilot.lead.success.last_steps import LastSteps, StepWords
 from towline.pilot.lead.success.old_logs import OldLogs
+from towline.pilot.lead.success.script_logs import have_gained
 from towline.pilot.node.success.words import holds_words
 from towline.pilot.node.success.written_words import pieces_of, was_written
 from towline.protocol.gang import CountPrograms, Failure, Printer, Search, SearchBeforeStart
@@ -36,30 +39,49 @@ _IF_EARLY = "If the model runs earlier, and only a later tool has MPI, run that 
 
 
 async def check_success(check: SuccessCheck, nodes: Gang, last: LastSteps) -> Failure | None:
-    doubts = _Doubts(check.text, nodes, last)
-    # A job of an earlier release may count on its script's own words, if that has one step.
-    steps_decide = bool(check.step) or last.launches > (nodes.launch.level < Since.SUCCESS_FROM_STEPS)
-    problem: str | None = None
-    if check.step and not (last.ended or last.unended):
-        problem = f"no step's command has {check.step!r}, which --success-step names"
-    elif check.file is not None:
-        problem = await _search_files(check.text, check.file, nodes, doubts)
-    elif not steps_decide:
-        problem = await _search_output(check.text, nodes, doubts)
-    if not problem and steps_decide:
-        problem = await _search_last_steps(check, last, nodes) or await _search_legs(check, last, nodes)
-        if not problem and check.file is None and (doubt := await doubts.about(None)):
-            problem = f"{check.text!r} in its output {doubt}"
+    problem, old_logs = None, OldLogs(nodes, check.text)
+    if check.step or last.launches:
+        problem = await _search_steps(check, nodes, last, _Doubts(check.text, nodes, last, old_logs, in_a_step=True))
+    # Words that the step has printed and that did not count, as before MPI_Init, also reach the script's output.
+    may_script_speak = last.launches == 1 and not check.step and not any(each.others_printed for each in last.ended)
+    if not (check.step or last.launches) or (problem and may_script_speak):
+        doubts = _Doubts(check.text, nodes, last, old_logs, in_a_step=False)
+        if check.file is not None:
+            problem = await _search_files(check.text, check.file, nodes, doubts)
+        else:
+            problem = await _search_output(check.text, nodes, doubts)
+            if not problem and last.log_sizes is not None and not await have_gained(check.text, last.log_sizes, nodes):
+                problem = f"{check.text!r} was printed only before {_START}. {_IF_EARLY}"
     return Failure(text=f"every rank exited with status 0, but {problem}") if problem else None
+
+
+async def _search_steps(check: SuccessCheck, nodes: Gang, last: LastSteps, doubts: "_Doubts") -> str | None:
+    if check.step and not (last.ended or last.unended):
+        return f"no step's command has {check.step!r}, which --success-step names"
+    if check.file is not None and (problem := await _search_files(check.text, check.file, nodes, doubts)):
+        return problem
+    if problem := await _search_last_steps(check, last, nodes) or await _search_legs(check, last, nodes):
+        return problem
+    doubt = await doubts.about_output() if check.file is None else None
+    return doubt and f"{check.text!r} in its output {doubt}"
 
 
 class _Doubts:
     """Rule 3."""
 
-    def __init__(self, text: str, nodes: Gang, last: LastSteps) -> None:
-        self._text, self._nodes, self._last, self.old_logs = text, nodes, last, OldLogs(nodes, text)
+    def __init__(self, text: str, nodes: Gang, last: LastSteps, old_logs: OldLogs, *, in_a_step: bool) -> None:
+        """`in_a_step`: only the words of the last steps are in question, and not the script's own."""
+        self._text, self._nodes, self._last, self.old_logs, self._in_a_step = text, nodes, last, old_logs, in_a_step
 
-    async def about(self, inode: Inode | None) -> str | None:
+    async def about_output(self) -> str | None:
+        async def is_outside_traces() -> bool:
+            if self._in_a_step:
+                return all(each.printed_outside_traces for each in self._last.ended)
+            return any(await self._nodes.ask_all(Search(text=self._text, skips_traces=True), set[Printer]))
+
+        return await self.about(None, is_outside_traces)
+
+    async def about(self, inode: Inode | None, is_outside_traces: Callable[[], Awaitable[bool]]) -> str | None:
         """Why the text may not be the model's: in a file that the model has not written it to, or in the output."""
         nodes, last = self._nodes, self._last
         if nodes.launch.level < Since.SUCCESS_AFTER_START or last.model_printed:
@@ -72,13 +94,16 @@ class _Doubts:
                 " the file that the model writes in --success-file, or choose a text that the old file lacks, or do"
                 " not read it"
             )
-        if await self.old_logs.may_be_traced(in_a_step=bool(last.ended)):
+        traces = await self.old_logs.traces(in_a_step=self._in_a_step and bool(last.ended))
+        if traces == "unmarked" or (traces == "marked" and not await is_outside_traces()):
             return (
                 "may be a shell's trace: a script spells it out, tracing is on, and no MPI program wrote or printed"
                 " the text itself. Take out `set -x` or `set -v`"
             )
-        in_steps = [count for each in last.ended for count in each.programs.values()]
-        if (programs := max(in_steps or await nodes.ask_all(CountPrograms(), int))) > 1:
+        counts = [count for each in last.ended for count in each.programs.values()]
+        if not (counts and (self._in_a_step or any(each.has_model for each in last.ended))):
+            counts += await nodes.ask_all(CountPrograms(), int)
+        if (programs := max(counts)) > 1:
             return (
                 f"may be an earlier leg's: one script ran {programs} programs without MPI and without a launcher."
                 " In a batch script, start each with srun. Run tools in --before or --after"
@@ -89,7 +114,7 @@ class _Doubts:
 async def _search_output(text: str, nodes: Gang, doubts: _Doubts) -> str | None:
     """Returns what is wrong, if the text is not found."""
     if any(await nodes.ask_all(Search(text=text), set[Printer])):
-        doubt = await doubts.about(None)
+        doubt = await doubts.about_output()
         return doubt and f"{text!r} in its output {doubt}"
     if any(await nodes.ask_all(SearchBeforeStart(text=text), bool)):
         return f"{text!r} was printed only before {_START}. {_IF_EARLY}"
@@ -112,7 +137,7 @@ async def _search_last_steps(check: SuccessCheck, last: LastSteps, nodes: Gang) 
     place, name = max(silent.items())
     remedy = "If that step is not the model, name the model's program in --success-step"
     if last.launches == 1:
-        remedy = "The script's own words do not count. If the model writes a log, name that in --success-file"
+        remedy = "If the model writes a log, name that in --success-file"
     if place not in {*last.unended, *(each.place for each in last.ended)}:
         return f"its last step with MPI, {name} (number {place}), did not itself give {check.text!r}. {remedy}"
     if len(last.ended) + len(last.unended) == 1:
@@ -186,14 +211,14 @@ async def _doubt_about(text: str, path: Path, old: list[tuple[int, int]], nodes:
         if not await asyncio.to_thread(_holds, path, old + copied, text):
             return "is only part of a copy of a file that the job had read"
 
-    async def is_written_since(period: int) -> bool:
+    async def is_written_since(period: int, *, skips_traces: bool = False) -> bool:
         earlier = counted.earlier_than(period, inode.counted, inode.size) if inode else []
-        return await asyncio.to_thread(_holds, path, old + earlier, text)
+        return await asyncio.to_thread(_holds, path, old + earlier, text, skips_traces=skips_traces)
 
     if inode and counted.period and await is_written_since(OF_THE_MODEL):
         return None
     if await is_written_since(counted.period):
-        return await doubts.about(inode)
+        return await doubts.about(inode, functools.partial(is_written_since, counted.period, skips_traces=True))
     if nodes.launch.spec.before and not await is_written_since(1):
         return "was written only by the `before` step"
     return f"was written only before {_START}. {_IF_EARLY}"
@@ -232,9 +257,9 @@ async def _begins_with(path: Path, sent: File, reader: Reader) -> bool:
     return True
 
 
-def _holds(path: Path, skipped: list[tuple[int, int]], text: str) -> bool:
+def _holds(path: Path, skipped: list[tuple[int, int]], text: str, *, skips_traces: bool = False) -> bool:
     """Whether the file holds the text as whole words, outside the ranges that are `skipped`."""
-    return any(holds_words(stretch, text) for stretch in _stretches(path, skipped))
+    return any(holds_words(stretch, text, skips_traces=skips_traces) for stretch in _stretches(path, skipped))
 
 
 def _stretches(path: Path, skipped: list[tuple[int, int]]) -> Iterator[Iterator[bytes]]:

@@ -44,6 +44,7 @@ class StepWords(Record):
     has_model: bool = False  # a rank has called MPI_Init
     model_printed: bool = False
     others_printed: bool = False
+    printed_outside_traces: bool = False  # in a line that `set -x` cannot have printed
     printed_after_model: bool = False  # as a filter behind it may do
     programs: dict[int, int] = {}  # by process: as in `Stream`
     in_model: set[int] = set()  # the processes whose MPI programs run now
@@ -83,6 +84,7 @@ class StepWords(Record):
         if holds_words([data], self.text):
             self.model_printed |= process in self.in_model
             self.others_printed |= process not in self.in_model
+            self.printed_outside_traces |= holds_words([data], self.text, skips_traces=True)
             self.printed_after_model |= self.programs.get(process) == -1
 
 
@@ -94,6 +96,7 @@ class LastSteps(Record, omit_defaults=True):
     ended: list[StepWords] = []
     models: list[StepWords] = []  # the last two steps to end that had MPI
     legs: dict[str, list[StepWords]] = {}  # by likeness: the first to end and the last three, in the order of launch
+    log_sizes: dict[str, int] | None = None  # at the first step of a queue's script: see `script_logs.py`
 
     @property
     def deciding(self) -> list[StepWords]:

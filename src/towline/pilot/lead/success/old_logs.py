@@ -12,7 +12,7 @@ import re
 from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass
 from pathlib import Path
-from typing import IO, Any
+from typing import IO, Any, Literal
 
 from towline.chains.tree_put import read_put
 from towline.pilot.files.cuts.saved_files import in_job
@@ -127,8 +127,11 @@ class OldLogs:
                 if self._doubts[given]:
                     yield given, self._doubts[given]
 
-    async def may_be_traced(self, *, in_a_step: bool) -> bool:
-        """Whether the job's scripts and commands both spell the text out, and turn a shell's trace on."""
+    async def traces(self, *, in_a_step: bool) -> Literal["marked", "unmarked"] | None:
+        """None unless the job's scripts and commands both spell the text out, and turn a shell's trace on.
+
+        `set -x` marks each line with a plus, unless PS4 is set. `set -v` and csh do not.
+        """
         spec, own = self._nodes.launch.spec, self._nodes.own
         scripts = await asyncio.to_thread(list, filter(None, map(_shell_code, await self._all_given())))
         scripts += await own.files.made_scripts(_SCRIPT_BYTES)
@@ -136,10 +139,15 @@ class OldLogs:
         batch = _shell_code(Given(SCRIPT_FILE, lambda: io.FileIO(copy.open(os.O_RDONLY))))
         is_its_own = in_a_step and "SHELLOPTS" not in batch and "SHELLOPTS" not in spec.env
         scripts.append(_OPENING.sub("", batch) if is_its_own else batch)
-        commands = (" ".join(program.argv) for program in spec.programs)
+        commands = [" ".join(program.argv) for program in spec.programs]
         code = _DIRECTIVE.sub("", "\n".join([*scripts, *commands, *spec.env.values()]))
         spelling = r"""[\s\\"']+""".join(map(re.escape, self._text.split()))
-        return bool(_STARTS_TRACING.search(code) and re.search(spelling, code))
+        if not ((starts := [each[0] for each in _STARTS_TRACING.finditer(code)]) and re.search(spelling, code)):
+            return None
+        has_other_mark = (
+            "PS4" in spec.env or "PS4" in code or any("csh" in each for each in (batch, *scripts, *commands))
+        )
+        return "unmarked" if has_other_mark or re.search("[vVX]|echo", " ".join(starts)) else "marked"
 
     async def _all_given(self) -> list[Given]:
         if self._given is None:

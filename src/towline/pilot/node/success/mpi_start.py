@@ -10,6 +10,7 @@ The socket exists only for a job that has such a check. Its other end is in nati
 import asyncio
 import contextlib
 import os
+import re
 import socket
 import struct
 
@@ -18,12 +19,13 @@ from towline.pilot.contracts import NodeContext
 from towline.pilot.files import Workspace
 from towline.pilot.node.output import Output
 from towline.pilot.node.step_table import StepTable
-from towline.pilot.node.success.programs import may_be_a_model
+from towline.pilot.node.success.programs import has_bytes, may_be_a_model
+from towline.pilot.process import procfs
 from towline.protocol.levels import Since
 from towline.protocol.steps import MAIN
 
 _NEWS = struct.Struct("<2i")  # the process and one of the events below. A program's words follow
-_CHILD_HAS_ENDED, _MODEL_BEGINS, _PROGRAM_BEGINS = range(3)
+_CHILD_HAS_ENDED, _MODEL_BEGINS, _PROGRAM_BEGINS, _STATIC_PROGRAM_BEGINS = range(4)
 _MOST_BYTES = 4096
 
 
@@ -36,6 +38,8 @@ class ModelMarks:
             context.launch.level >= Since.SUCCESS_FROM_STEPS,
         )
         self._files, self._steps, self.output, self._tasks = files, steps, output, tasks
+        self._fence = context.fence
+        self._first_starts: dict[tuple[int, str], int] = {}  # by rank and static program: its pid, or 0 once counted
         self._loop = asyncio.get_running_loop()
         self._listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
         with (context.run_dir / "mpi-start.sock").address() as path:
@@ -63,16 +67,31 @@ class ModelMarks:
         with caller, contextlib.suppress(ConnectionError):
             if data := await self._loop.sock_recv(caller, _MOST_BYTES):  # or the caller has been killed
                 process, event = _NEWS.unpack_from(data)
-                if event != _PROGRAM_BEGINS:
+                if event in (_CHILD_HAS_ENDED, _MODEL_BEGINS):
                     await self._mark(process, begins=event == _MODEL_BEGINS)
                 elif self._counts_programs:
                     pid = struct.unpack("3i", caller.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))[0]
-                    with contextlib.suppress(ProcessLookupError):
+                    with contextlib.suppress(OSError):  # it has been killed
                         words = list(map(os.fsdecode, data[_NEWS.size :].split(b"\0")[:-1]))
-                        self._count(process, words, is_first=os.getsid(pid) == pid)
+                        if event == _PROGRAM_BEGINS:
+                            self._count(process, words, is_first=_is_first(pid))
+                        elif words:
+                            await self._count_static(process, pid, words[0])
+
+    async def _count_static(self, process: int, pid: int, path: str) -> None:
+        """Tools written in Go run beside many a model. So a static program counts only for legs: it is started again,
+        and the text is among its bytes.
+        """
+        place = re.sub(r"^/(dev|proc/self)/fd/", f"/proc/{pid}/fd/", os.path.join(f"/proc/{pid}/cwd", path))
+        first = self._first_starts.setdefault((process, real := os.path.realpath(place)), pid)
+        if first == pid or not (self._check and self._fence.may_read(os.fsencode(real))):
+            return
+        if await asyncio.to_thread(has_bytes, real, self._check.text.encode()):
+            for _ in range(2 if first else 1):
+                self._count(process, [path], is_first=False)
+            self._first_starts[process, real] = 0
 
     def _count(self, process: int, words: list[str], *, is_first: bool) -> None:
-        """`is_first`: it is the rank's first process, which leads a session."""
         each = self._steps.find(process)
         if each and process in each.processes and may_be_a_model(words):
             (each.pipes or self.output).note_program(process, is_first=is_first)
@@ -95,3 +114,10 @@ class ModelMarks:
     async def _count_files_anew(self) -> None:
         if self._check and self._check.file:
             await self._files.count_anew()
+
+
+def _is_first(pid: int) -> bool:
+    """A rank's first process leads its session. A batch script is the child of its starter, which does."""
+    leader = os.getsid(pid)
+    is_child = int(procfs.table(pid, "status")[b"PPid"]) == leader
+    return leader == pid or (is_child and procfs.read(leader, "cmdline").startswith(b"towline-script\0"))

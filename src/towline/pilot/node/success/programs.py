@@ -1,5 +1,6 @@
 """Tells the programs that may be a model from the tools around them. Whatever it does not know may be a model."""
 
+import mmap
 import os
 import re
 from collections.abc import Sequence
@@ -22,6 +23,11 @@ def may_be_a_model(words: Sequence[str]) -> bool:
     if _TOOL.fullmatch(name) or LAUNCHER.fullmatch(name) or name in ANSWERED:
         return False
     return not (shell_among([name]) and words[1:] and re.fullmatch(r"-[a-z]*c[a-z]*", words[1]))
+
+
+def has_bytes(program: str, text: bytes) -> bool:
+    with open(program, "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as data:
+        return data.find(text) >= 0
 
 
 def counted(programs: int, *, is_first: bool) -> int:
