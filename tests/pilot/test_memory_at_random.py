@@ -23,14 +23,15 @@ SCALE, PROXY_MB = (6, 300) if GROUP else (1, 0)
 MODEL = """
 import mmap, os, sys, time
 def field(size_mb):
-    memory, noise = mmap.mmap(-1, size_mb << 20, mmap.MAP_PRIVATE), os.urandom(1 << 20)
+    memory = mmap.mmap(-1, size_mb << 20, mmap.MAP_PRIVATE)
+    noise = bytes(range(256)) * 4096  # alike, so that little reaches the disk
     for _ in range(size_mb): memory.write(noise)
     return memory
 name, outside, state = sys.argv[1], os.environ["TOWLINE_WRITABLE"], field(int(sys.argv[2]))
 open(f"{outside}/up-{name}", "w").close()
 while not os.path.exists(f"{outside}/end"):
     time.sleep(0.1)
-    state[::65536] = os.urandom(len(state) // 65536)
+    state[::4096] = bytes([1 - state[0]]) * (len(state) // 4096)
     field(int(sys.argv[3])).close()
 """
 

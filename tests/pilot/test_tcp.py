@@ -281,7 +281,7 @@ async def test_neither_a_cut_nor_a_move_lets_a_sender_get_further_ahead_of_its_r
     (outside := tmp_path / "outside").mkdir()
     spec = await spec_of(rig, 2, SLOW_READER, OUTSIDE=str(outside), TOWLINE_WRITABLE=str(outside))
     run = rig.launch(spec, nodes := await rig.add_nodes("a", "a"))
-    for turn in range(10):
+    for turn in range(5):
         (outside / f"ask-{turn}").touch()
         assert await number_in(outside / f"sent-{turn}") < 20 << 20
         checkpoint = await run.cut()

@@ -21,6 +21,7 @@ RANK, NAME, SIZE, STEPS = int(os.environ["PMI_RANK"]), os.environ["NAME"], 3 * 4
 FILES = ("memfd", "sealable", "shm", "file")
 UNSHAREABLE = ("pipe", "eventfd", "socket", "TCP socket", "epoll")
 ACTIONS = ("make", "pass", "pass", "unlink", "map", "map", "store", "store", "seal", "write", "reopen", "close")
+END = b"end" + bytes(5)
 SEALS = (fcntl.F_SEAL_GROW, fcntl.F_SEAL_SHRINK, fcntl.F_SEAL_SEAL, 16)  # the last forbids writing from then on
 chance, links = random.Random(SEED), {}
 
@@ -165,9 +166,9 @@ def show(thing):
         if thing.kind in ("memfd", "sealable"):
             log("seals", thing.number, fcntl.fcntl(thing.fds[0], fcntl.F_GET_SEALS))
     elif thing.fds and thing.kind != "epoll":
-        os.write(thing.fds[-1], b"end" + bytes(5))
-        data = b""
-        while not data.endswith(bytes(5) if thing.kind != "eventfd" else bytes(3)):
+        os.write(thing.fds[-1], END)
+        data = os.read(thing.fds[0], 4096)
+        while thing.kind != "eventfd" and not data.endswith(END):
             data += os.read(thing.fds[0], 4096)
         log("stream", thing.number, data.hex())
 
