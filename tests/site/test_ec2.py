@@ -296,6 +296,15 @@ async def test_a_gang_is_spread_only_if_no_zone_has_room_for_it(cloud, describe,
     assert sum(isinstance(result, QueueRefusal) for result in results.values()) == 5 - sum(launched)
 
 
+@pytest.mark.parametrize(("code", "quota"), [("MaxSpotInstanceCountExceeded", 7), ("VcpuLimitExceeded", 1)])
+async def test_a_call_beyond_the_quota_is_halved_until_the_quota_is_full(cloud, describe, code, quota):
+    provider = open_provider(describe(cloud.config()), "here")
+    watch_launches(provider, lambda call: call["MaxCount"] + len(cloud.running()) > quota and code)
+    results = await submit_all(provider, "abcdefghij")
+    assert results[:quota] == [None] * quota == [None] * len(await provider.poll())
+    assert all(isinstance(result, QueueRefusal) and code in str(result) for result in results[quota:])
+
+
 async def test_a_shortage_tries_the_next_type_and_an_outage_is_no_refusal(cloud, describe):
     provider = open_provider(describe(cloud.config(instance_types=["c5.large", "c6i.large"])), "here")
     with Stubber(provider._client) as stub:

@@ -2,6 +2,7 @@
 
 - One call is under way at a time. A throttled call is repeated, and says nothing about its place.
 - The first place that has room for all is taken. Only if there is none are they spread.
+- EC2 refuses a whole call that would exceed a quota, whatever its `MinCount`. Such a call is halved until it is taken.
 - The instances of a call share their tags. These list its pilots, in the order of the instances' launch indexes.
 """
 
@@ -25,8 +26,8 @@ FIRST_PILOT_TAG = "towline-pilot"
 _LIST_TAG = "towline-pilots-{}"
 _MAX_TAG_CHARACTERS = 256
 _TRY_ANOTHER = {"InsufficientInstanceCapacity", "InsufficientCapacity", "SpotMaxPriceTooLow", "Unsupported"}
-_TRY_ANOTHER |= {"InsufficientFreeAddressesInSubnet", "MaxSpotInstanceCountExceeded", "UnfulfillableCapacity"}
-_TRY_ANOTHER |= {"InsufficientVolumeCapacity"}
+_TRY_ANOTHER |= {"InsufficientFreeAddressesInSubnet", "UnfulfillableCapacity", "InsufficientVolumeCapacity"}
+_OVER_QUOTA = {"MaxSpotInstanceCountExceeded", "VcpuLimitExceeded", "InstanceLimitExceeded", "VolumeLimitExceeded"}
 _THROTTLED = {"RequestLimitExceeded", "Throttling"}
 _LONGEST_THROTTLED_WAIT_S = 5.0
 _FAILURE_LASTS_S = 900.0
@@ -113,8 +114,9 @@ class Launches:
                 try:
                     return await self._launch_at(place, waiting, may_spread)
                 except Ec2Error as error:
-                    self._failed_at_s[place] = now_s()
-                    if error.code not in _TRY_ANOTHER:
+                    if error.code not in _OVER_QUOTA:  # which says nothing of the place
+                        self._failed_at_s[place] = now_s()
+                    if error.code not in _TRY_ANOTHER | _OVER_QUOTA:
                         raise QueueRefusal(str(error)) if error.status < 500 else error from None
                     shortages[f"{place[0]}: {error.code}"] = None
         raise QueueRefusal(f"EC2 has no Spot instance to give ({'; '.join(shortages)})")
@@ -122,8 +124,9 @@ class Launches:
     async def _launch_at(self, place: _Place, waiting: _Waiting, may_spread: bool) -> None:
         """Returns once none is waiting. Those whose submission is given up meanwhile are left out."""
         (kind, subnet), waits_s = place, growing_waits(_LONGEST_THROTTLED_WAIT_S, growth=2)
+        most = len(waiting)
         while waiting := _unanswered(waiting):
-            pilots = [request.id for request, _ in waiting]
+            pilots = [request.id for request, _ in waiting[:most]]
             tags = [{"Key": key, "Value": value} for key, value in _tags(self._site, pilots).items()]
             arguments = {
                 "InstanceType": kind,
@@ -136,6 +139,8 @@ class Launches:
             try:
                 count = await self._run_instances(waiting[0][0], arguments)
             except Ec2Error as error:
+                if error.code in _OVER_QUOTA and (most := len(pilots) // 2):
+                    continue
                 if error.code not in _THROTTLED:
                     raise
                 await asyncio.sleep(next(waits_s))
