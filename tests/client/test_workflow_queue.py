@@ -176,6 +176,14 @@ def test_files_that_never_come_back_end_the_job(world):
     assert world("scancel 2") == "" and world.states == "FAILED CANCELLED"
 
 
+@pytest.mark.parametrize("words", [["--me", ""], ["-u", "ann", " "], ["--state=RUNNING", ","]])
+def test_an_empty_id_cancels_nothing(world, words):
+    world.add("running")
+    with pytest.raises(Refusal, match="Invalid job id"):
+        COMMANDS["scancel"](world.queue, words)
+    assert world.states == "RUNNING"
+
+
 def test_a_cancelled_jobs_files_come_back_at_once_or_never(world):
     world.add("running"), world.add("running")
     world("scancel 1")

@@ -69,6 +69,8 @@ def scancel(queue: Queue, words: Sequence[str]) -> Answer:
         "-Q --quiet,-v --verbose,--me,-f --full,-b --batch",
     )
     ids, states = _ids_in(operands), tables.states_in(options.get("--state", "all"))
+    if empty := [word for word in operands if not _ids_in([word])]:  # as from an unset variable
+        raise Refusal(f"Invalid job id: {empty[0]!r}")
     if not ids and options.keys().isdisjoint(("--name", "--user", "--me", "--state", "--partition", "--account")):
         raise Refusal("No job identification provided")
     if any("." in id for id in ids):
