@@ -2,6 +2,7 @@
 
 import json
 
+import numpy
 import pytest
 
 from towline.client import Client, Job
@@ -71,6 +72,18 @@ def test_a_lone_id_or_pattern_is_a_list_of_one(towline, tmp_path):
         assert client.check(Job(command="true", ranks=1, input=str(towline.cwd), needs="12"))[0].needs == ["12"]
         client.remove("12")
         assert [job.id for job in client.jobs()] == [str(number) for number in range(1, 12)]
+
+
+def test_a_rerun_takes_any_kind_of_number_or_names_the_argument(towline):
+    towline("submit", "-n", 1, "--", "true")
+    towline("wait", 1)
+    with Client(towline.home) as client:
+        with pytest.raises(ValueError, match="`memory_per_rank_bytes` must be a whole number"):
+            client.rerun(["1"], memory_per_rank_bytes=0.5)
+        with pytest.raises(ValueError, match="`priority` must be a whole number"):
+            client.set_priority(["1"], "high")
+        again = client.rerun(["1"], memory_per_rank_bytes=2e8, max_time_s=numpy.float64(1000))
+        assert client.wait(again)[0].state == "completed"
 
 
 def test_a_lone_member_goes_to_a_folder_though_a_job_was_fetched_to_the_top(towline, tmp_path):

@@ -18,7 +18,7 @@ from towline.client.fetching.following import Chain
 from towline.client.fetching.merging import OnConflict
 from towline.client.following import Following
 from towline.client.forwards import refuse_old_legs
-from towline.client.job import Job
+from towline.client.job import Job, as_number
 from towline.client.names import all_jobs, find_ids, find_jobs, listed, read_words
 from towline.client.output import Line, Restart
 from towline.client.session import Session, default_home, find_person
@@ -400,6 +400,7 @@ class Client:
         return self._steer("release", ids)
 
     def set_priority(self, ids: Sequence[JobId], priority: int) -> list[JobStatus]:
+        priority = as_number("priority", priority, int)
         requests = (api.SetPriority(ids=batch, priority=priority, once=_once()) for batch in self._batches(ids))
         return [job for request in requests for job in self._call(request, list[JobStatus])]
 
@@ -458,7 +459,10 @@ class Client:
         if not (named := self._run(find_ids(self._session, self.ids(ids)))):
             return []
         request = api.Rerun(key=_once(), ids=named, from_checkpoint=from_checkpoint)
-        request.max_time_s, request.memory_per_rank_bytes = max_time_s, memory_per_rank_bytes
+        if max_time_s is not None:
+            request.max_time_s = as_number("max_time_s", max_time_s, float)
+        if memory_per_rank_bytes is not None:
+            request.memory_per_rank_bytes = as_number("memory_per_rank_bytes", memory_per_rank_bytes, int)
         try:
             return self._call(request, list[JobId])
         except KeyboardInterrupt:

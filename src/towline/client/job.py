@@ -46,6 +46,7 @@ _EXPANSION = re.compile(r"`|\$(?=[\w{(])")
 _SHELL_SIGN = re.compile(rf"[<>|&;*?]|\[(?=.+\])|\{{(?=[^{{}}]*(,|\.\.)[^{{}}]*\}})|^[~#]|{_EXPANSION.pattern}")
 _SHELL_WITH_CODE = re.compile(rf"(^|[ /]){SHELL}( -\w+)* -\w*c\w*$")
 _SIGN_IN_VALUE = re.compile(r"\$(?=[A-Za-z_{(])|(?<![^:])~(?=/|$)")
+N = TypeVar("N", int, float)
 
 
 def _plain(value: object) -> object:
@@ -57,6 +58,14 @@ def _plain(value: object) -> object:
     if isinstance(value, Iterable) and not isinstance(value, str | bytes | Mapping):
         return list(map(_plain, value))
     return value
+
+
+def as_number(name: str, value: object, kind: type[N]) -> N:
+    """Takes NumPy's numbers, and a whole float such as 2e9 for an int."""
+    try:
+        return msgspec.convert(_plain(value), kind, strict=False)
+    except msgspec.ValidationError:
+        raise ValueError(f"`{name}` must be {'a whole' if kind is int else 'a'} number, not {value!r}") from None
 
 
 def _words(command: Any) -> list[str]:
