@@ -81,7 +81,7 @@ def test_a_job_that_was_never_polled_is_not_taken_for_a_stranger(world, monkeypa
     member = SimpleNamespace(spec=spec, needs=None, directory=world.top)
     call = SimpleNamespace(members=[member], needs=SimpleNamespace(left_out=[], status_file="", is_of_tool=False))
     monkeypatch.setattr(queue, "read_call", lambda *_: contextlib.nullcontext(call))
-    backup, world.home.deployment = world.jobs(), None
+    backup, world.settings = world.jobs(), lambda: None
     world.home.authority = world.home.path / "authority"
     world.home.authority.touch()
     (lost,) = world.queue.submit([])
