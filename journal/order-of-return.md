@@ -20,8 +20,15 @@
 - A name that had once been replaced, and later left with its folder, went at the earlier time.
 - A new hard link to an input waited for a later `chmod`.
 
-Its other reports were its own: a folder replaced by another of the same name, and a copy over an equal file. Seeds 1001 to 1200 then agreed, but for one of that last kind. SEEDS
+Its other reports were its own: a folder replaced by another of the same name, and a copy over an equal file. Seeds 1001 to 1200 then agreed, but for one of that last kind. With the oracle mended, seeds 2001 to 2200 all agreed.
 
 **Limits.** Only a file's last version comes. What a moved folder took along goes when that folder's name was last removed, which may be late, but is never early. The output of an earlier release comes by times of modification, now across all places.
 
-COST
+**Cost.** Seconds on a busy machine, alternately, three times each. No difference stands out from the noise. Jobs that share a path of `--writes` now download in turn, where only their writes to that path took turns, and that was not timed over a slow link.
+
+| | 27477069 | Now |
+|---|---|---|
+| A poll that brings 20 files to two places | 0.93, 0.79, 1.07 | 0.89, 0.87, 0.85 |
+| The same with 4,000, half of them in a moved folder | 2.14, 2.12, 2.28 | 2.06, 2.25, 1.91 |
+| Waiting for that job | 1.30, 1.81, 1.72 | 1.27, 1.51, 1.30 |
+| `fetch` of 16 members of 2 MB that share a folder | 1.30, 1.21, 1.64 | 1.14, 1.47, 1.19 |

@@ -7,3 +7,4 @@
 | `end_to_end/test_stale_names.py`, Perl's `<in/*>` | The row now has a file of the user's. Another job's file has two new tests: a note if the two were unordered, and a failure if the writer had ended before the submission. | The same page. |
 | `client/test_pins.py`, `client/test_workflow_queue.py` | A module's name, and one more field of a stub. | No assertion changed. |
 | `known_issues/cases/poll-after-fetches-in-order-fails-legs` | Removed. | It is fixed, and has a test in `end_to_end/test_stand_ins.py`. |
+| `end_to_end/test_installed_programs.py`, the plug-in that was left behind | Its search for the output `21` leaves out the words `job 21`. | It failed whenever its job had that id. |

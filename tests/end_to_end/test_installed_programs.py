@@ -135,7 +135,8 @@ def test_a_plug_in_that_was_left_behind_fails_the_job_until_it_is_brought(run, t
     build(top, "in/model", HOST)
     monkeypatch.setenv("LD_LIBRARY_PATH", str(top / "extras"))
     reason = run("--", "./model", "lib%s.so", fails=True)
-    assert f"--bring {top}/extras/libplug.so" in reason and "21" not in reason.split()
+    assert f"--bring {top}/extras/libplug.so" in reason
+    assert "21" not in reason.replace("job 21 ", "").split()  # which may be its id
     assert run("--bring", top / "extras", "--", "./model", "lib%s.so") == "42\n"
 
 
