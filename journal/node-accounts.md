@@ -40,3 +40,17 @@ now makes each socket when its rank takes it. Before, it held two for each end t
 
 **Left.** A node checks only its own ranks. It allows for being given as many of the job's slots as it has, but always admits 256. Ranks that hold far more than the job's others, if a
 restore puts them together, can still exceed the limit. So can a site with a lower limit. That restore fails with the counts, and harms no neighbour.
+
+## Measured
+
+Against 27477069, alternately, six runs each, on a 32-core machine that was very busy (a load of 130 to 190). These are medians, with the worst run in brackets. No difference stands out from that noise.
+
+| | 27477069 | Now |
+|---|---|---|
+| A cut's pause, 2 ranks of 10 MB | 35 ms (56) | 30 ms (75) |
+| A cut's pause, 16 ranks of 60 MB with 50 pipes each | 494 ms (898) | 362 ms (662) |
+| Their restores | 257 ms (486) and 1,230 ms (1,644) | 222 ms (393) and 1,457 ms (2,163) |
+| A relayed round trip, and a relayed stream | 0.49 ms (1.12) and 426 MB/s (110) | 0.69 ms (1.52) and 600 MB/s (230) |
+
+The oracle of descriptors agreed on about 200 new seeds. One more failed by a fault of the oracle's own, which stopped reading a stream too soon. That of memory agreed on 83 in a real control group.
+Its first model stored 4 GB for a seed, which filled the machine's disk, so its pages are now all alike.
