@@ -15,6 +15,7 @@ from tests.support.job_graphs import SCRIPTS, SHOW, TABLE, Plain, script_of, sor
 from tests.support.lab import wait_until
 from towline.client import Client
 from towline.client.chains import descendants
+from towline.protocol.jobs import ENDED
 
 LEG = """#!/bin/bash
 #SBATCH -n 1 -o /dev/null
@@ -123,7 +124,18 @@ class User:
         self.tries.append(new := Try(leg, len(self.tries), id, start))
         self.line[leg:] = [new]
         (self.gates / "try").write_text(str(len(self.tries)))
+        self._await_side_jobs()
         print(f"job {id} is try {new.number}, of leg {leg}")
+
+    def _await_side_jobs(self):
+        """So that what a fetch advises still holds when it is followed."""
+        with Client(self.towline.home) as client:
+            while due := [
+                job.id
+                for job, _ in descendants(client, [self.first])
+                if job.state not in ENDED and not re.search(r"leg\d+$", job.call.command)
+            ]:
+                client.wait(due)
 
     def _files_after(self, each, halves):
         files = copy.deepcopy(each.start)
@@ -174,9 +186,6 @@ class User:
             elif verb == "old leg":
                 self._fetch(self.draw.choice(ended), place, "--no-chain")
             elif (old := self.draw.choice(ended)) is not self.line[-2] or self.line[-1].files:
-                with Client(self.towline.home) as client:  # a job that waits for it would keep it from being removed
-                    made = (each.job for each in descendants(client, [old.id]))
-                    client.wait([job.id for job in made if "leg" not in job.call.command.rpartition("/")[2]])
                 self.say("remove", old.id)
                 old.is_removed = True
 
