@@ -220,3 +220,16 @@ def test_a_folder_gets_its_first_mode_back_from_a_later_leg(me, tmp_path):  # no
     me("wait", first)
     me("fetch", first, ".")
     assert (me.cwd / "out").stat().st_mode & 0o777 == 0o755
+
+
+def test_a_fetch_just_after_a_rerun_does_not_take_the_first_try_for_the_users(me, tmp_path):  # noqa: F811
+    first, gates = submit_gated(me, tmp_path, "echo $1 >year; [ $1 = 2 ] && gate || sbatch job.slurm 2")
+    wait_until((gates / "ready").exists, 300)
+    me("cancel", *(tries := chain_of(me, first)))
+    me("fetch", first, out := tmp_path / "out")
+    me("rerun", *tries)
+    me("fetch", first, out)
+    (gates / "go").touch()
+    me("wait", first)
+    me("fetch", first, out)
+    assert {path.name: path.read_text() for path in out.glob("year*")} == {"year": "2\n"}

@@ -204,10 +204,14 @@ class User:
     def _holds_completed_leg(self, place):
         return any(each is self.held.get(place) and each.state == "complete" for each in self.line)
 
+    def _holds_discarded_try(self, place):
+        return all(each is not self.held.get(place) for each in self.line)
+
     def _fetch(self, each, place, *options):
         """A fetch removes no file, so a place that has had others may keep more than the leg has left."""
         is_own, was = place == self.towline.cwd, {top: shown_in(top) for top in (self.towline.cwd, self.scratch)}
-        if self._is_behind(each, place) and not (is_own and self._holds_completed_leg(place)):
+        may_go_back = self._holds_completed_leg(place) if is_own else self._holds_discarded_try(place) and not options
+        if self._is_behind(each, place) and not may_go_back:
             place, is_own = self._new_place(), False  # the later leg's files would count as the user's
         is_new = not place.exists()
         done = self.say("fetch", *options, each.id if options else self.first, place, status=None)

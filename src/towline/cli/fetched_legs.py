@@ -7,6 +7,7 @@ from typing import NamedTuple
 from towline.cli.common import jobs_in_words, note
 from towline.client import Client
 from towline.client.chains import refuse_broken, rest_of
+from towline.client.fetching.record import try_named
 from towline.client.places import places_in
 from towline.protocol.base import JobId, Refusal
 from towline.protocol.chains import Chains
@@ -56,6 +57,15 @@ class FetchedLegs:
     @property
     def places(self) -> dict[JobId, Path]:
         return {self._present(id).id: folder for id, folder in self._folders.items()}
+
+    @property
+    def discarded(self) -> dict[JobId, list[str]]:
+        """As in `Chain`."""
+        return {
+            present.id: [try_named(job.id, job.submitted_at) for job in self._chains.earlier_tries(legs[-1])]
+            for id, legs in self._legs.items()
+            if (present := self._present(id)).id != legs[-1].id
+        }
 
     @property
     def so_far(self) -> list[JobStatus]:

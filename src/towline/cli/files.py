@@ -15,6 +15,7 @@ from towline.cli.fetched_legs import FetchedLegs
 from towline.cli.late_inputs import note_missed_inputs, note_races
 from towline.client import Client
 from towline.client.download import Fetched
+from towline.client.fetching.following import Chain
 from towline.client.looking import committed_name
 from towline.protocol.base import JobId, Refusal
 
@@ -47,7 +48,7 @@ def fetch(ids: list[JobId], directory: Path, follow: bool, no_chain: bool, **cho
             is_stale = is_stale or note_missed_inputs(client, fetched.jobs)
         else:
             with progress_bar("Fetching") as progress:
-                fetched = client.fetch_all(legs.places, progress, **choices)
+                fetched = client.fetch_all(legs.places, progress, chain=Chain(discarded=legs.discarded), **choices)
         is_stale |= note_races(client, list({job.id: job for job in (*legs.so_far, *fetched.jobs)}.values()))
         legs.note_what_is_left()
     places = legs.places
@@ -73,7 +74,8 @@ def fetch(ids: list[JobId], directory: Path, follow: bool, no_chain: bool, **cho
 def _steps(client: Client, legs: FetchedLegs, choices: Mapping[str, Any]) -> Iterator[Fetched]:
     for places, unfinished in legs.in_turn():
         try:
-            yield from client.follow_files(places, on_note=note, unfinished=unfinished, **choices)
+            chain = Chain(unfinished=unfinished, discarded=legs.discarded)
+            yield from client.follow_files(places, on_note=note, chain=chain, **choices)
         except Refusal as refusal:  # the chain has moved on, or a leg was removed. Its last leg gets a turn of its own
             if refusal.code not in ("old_leg", "unknown_job") or places.keys() - unfinished:
                 raise

@@ -5,7 +5,7 @@ import datetime
 import functools
 import os
 import secrets
-from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, TypeVar
 
@@ -237,7 +237,7 @@ class Client:
         patterns = Patterns(listed(include), listed(exclude))
         jobs = self._run(find_jobs(self._session, listed(directories)))
         places = [(jobs[str(name)], Path(directory)) for name, directory in directories.items()]
-        if not chain:  # `run` brings each leg back in turn
+        if not (chain and chain.is_copy):  # `run` brings each leg back in turn
             self._run(refuse_old_legs(self._session, places))
         return self._run(download.fetch(self._session, places, patterns, progress, on_conflict, chain))
 
@@ -250,19 +250,18 @@ class Client:
         append: bool = False,
         replace: bool = False,
         on_note: looking.Tell = lambda _: None,
-        unfinished: Collection[JobId] = (),
+        chain: Chain | None = None,
     ) -> Iterator[download.Fetched]:
         """Fetches each checkpoint that counts, and at last each job's output. It yields after each such fetch.
 
-        A file from a checkpoint is removed again if the job removes it, unless you have changed it. The output of
-        a job in `unfinished` counts as a checkpoint too if it is part of a chain, since a later leg may follow.
+        A file from a checkpoint is removed again if the job removes it, unless you have changed it.
         """
         jobs = self._run(find_jobs(self._session, listed(directories)))
         places = {jobs[str(name)].id: Path(directory) for name, directory in directories.items()}
         patterns = Patterns(listed(include), listed(exclude))
         self._run(refuse_old_legs(self._session, [(job, places[job.id]) for job in jobs.values()]))
         following = Following(places, on_note, patterns, _on_conflict(append, replace))
-        following.chain.unfinished = unfinished
+        following.chain = chain or Chain()
         return self._iterate(following.steps(self._session))
 
     def show_checkpoints(self, following: Following) -> None:

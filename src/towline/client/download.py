@@ -173,6 +173,8 @@ async def _write(
                 await write_job(shared, output_reader, identity, Tree([]), outside, directory / branch_writes.FOLDER)
             _confine(inputs.paths)
         shared.rerun_of[identity] = (await forerunners_of(session, job, inputs)).replaced
+        if root != os.fsencode(job.input_path):
+            shared.rerun_of[identity] = [*shared.rerun_of[identity], *shared.chain.discarded.get(job.id, ())]
         # A directory that has had each earlier job by itself can tell by its receipts which they were, and their ends.
         if inputs.paths and (inputs.paths.directory != root or not shared.mirrors):
             await _identify(session, shared, list(map(str, inputs.had)))

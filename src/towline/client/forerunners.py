@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from towline.client.fetching.record import tries_of
+from towline.client.fetching.record import tries_of, try_named
 from towline.client.session import Session
 from towline.protocol.api import GetSubmitted
 from towline.protocol.base import JobId
@@ -26,5 +26,5 @@ async def forerunners_of(session: Session, job: JobStatus, inputs: Tree) -> Fore
     times_at = dict[JobId, float]()
     if asked := sorted(tries - parents):
         times_at = await session.leader.call(GetSubmitted(ids=asked), dict[JobId, float])
-    others = (f"{id} {at} " for id, at in times_at.items() if id not in had and id != job.id)
+    others = (try_named(id, at) for id, at in times_at.items() if id not in had and id != job.id)
     return Forerunners(had | tries | times_at.keys(), [*tries_of(job), *others])

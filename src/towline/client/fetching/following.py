@@ -5,7 +5,7 @@ whatever could set a file of the user's aside waits for the output.
 """
 
 import os
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -28,6 +28,8 @@ class Chain:
     is_copy: bool = False  # they go to the directory of `--output`, and not to the one that was submitted
     legs_follow: bool = False  # they may be delivering to this very directory
     unfinished: Collection[JobId] = ()  # for `fetch -f`: legs whose outputs count as checkpoints of their chains
+    # For `fetch`, by leg: the tries that a later leg's rerun replaces, while that has no files of its own to fetch.
+    discarded: Mapping[JobId, Sequence[str]] = field(default_factory=dict)
     had: dict[bytes, set[int]] = field(default_factory=dict)  # by directory. Unlike the receipts, it needs no disk
     is_replayed: Callable[[JobId], bool] = lambda _: True  # for a replay: whether an earlier job has had its own
 

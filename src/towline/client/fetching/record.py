@@ -181,7 +181,11 @@ def inputs_in(identity: str) -> str:
 
 def tries_of(job: JobStatus) -> list[str]:
     """For `is_earlier_try`: their ids, and how the identities begin of those that may have had other inputs."""
-    return [*job.rerun_of, *(f"{id} {at} " for id, at in job.tries_submitted_at.items())]
+    return [*job.rerun_of, *(try_named(id, at) for id, at in job.tries_submitted_at.items())]
+
+
+def try_named(id: JobId, submitted_at: float) -> str:
+    return f"{id} {submitted_at} "
 
 
 def state_folder() -> Path:
