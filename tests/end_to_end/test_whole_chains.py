@@ -102,9 +102,11 @@ def test_removed_legs_stay_links_of_their_chain(me, tmp_path):  # noqa: F811
         me("remove", *removed)
         me("wait", first, "--timeout", "0s", status=124)
         assert re.search(rf"(?m)^{fourth} +job.slurm +4 +running", me("status").stdout)
-    (gates / "go").touch()
+    assert "no later leg has files yet" in me("fetch", first, tmp_path / "out", status=1).stderr
+    with subprocess.Popen([TOWLINE, "fetch", "-f", first, tmp_path / "out"], env=me.env) as fetch:
+        (gates / "go").touch()
+        assert fetch.wait(300) == 0
     me("wait", first)
-    me("fetch", first, tmp_path / "out")
     assert (tmp_path / "out/year").read_text() == "4\n"
 
 

@@ -225,6 +225,8 @@ class User:
         is_due = shown_in(self.scratch) != was[self.scratch] or is_own or each is self.line[-1]
         if each.state == "running":  # a checkpoint leaves a path of `--writes` alone that has become another kind
             self.held[self.scratch] = each
+        elif self._is_behind(each, self.scratch) and not self._holds_completed_leg(self.scratch):
+            pass  # it may keep a later leg that has failed
         elif is_due and not self.follower:  # which writes there too
             self._check(each, self.scratch, "scratch", is_whole=False)
 

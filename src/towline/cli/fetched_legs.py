@@ -28,9 +28,6 @@ class FetchedLegs:
         self._named = {job.id: job for job in named}
         self._readings = client.chains(named, with_earlier=True)
         self._look()
-        for id, job in self._named.items():
-            if job.is_removed and not self._present(id).snapshot:
-                raise Refusal(f"you have no job {id}", "unknown_job")
         self._folders = places_in(directory, named, {id: self._kin_of(job) for id, job in self._named.items()})
 
     def _look(self) -> None:
@@ -56,6 +53,9 @@ class FetchedLegs:
 
     @property
     def places(self) -> dict[JobId, Path]:
+        for id in (id for id in self._named if self._present(id).is_removed):
+            later = ", and no later leg has files yet" * bool(self._unended(id))
+            raise Refusal(f"you have no job {id}{later}", "unknown_job")
         return {self._present(id).id: folder for id, folder in self._folders.items()}
 
     @property
@@ -81,7 +81,7 @@ class FetchedLegs:
                 leg = self._present(id)
                 may_go_on = self._follows_chains and (leg.state not in ENDED or bool(self._unended(id)))
                 may_go_on &= self._named.keys().isdisjoint(job.id for job in self._followed.after(leg))
-                if (id, leg.id, may_go_on) not in followed:
+                if (id, leg.id, may_go_on) not in followed and not leg.is_removed:
                     followed.add((id, leg.id, may_go_on))
                     turn.places[leg.id] = folder
                     turn.unfinished.update([leg.id] * may_go_on)

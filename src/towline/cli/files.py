@@ -77,7 +77,7 @@ def _steps(client: Client, legs: FetchedLegs, choices: Mapping[str, Any]) -> Ite
             chain = Chain(unfinished=unfinished, discarded=legs.discarded)
             yield from client.follow_files(places, on_note=note, chain=chain, **choices)
         except Refusal as refusal:  # the chain has moved on, or a leg was removed. Its last leg gets a turn of its own
-            if refusal.code not in ("old_leg", "unknown_job") or places.keys() - unfinished:
+            if refusal.code not in ("old_leg", "unknown_job", "gone") or places.keys() - unfinished:
                 raise
 
 
