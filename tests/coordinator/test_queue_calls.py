@@ -13,7 +13,7 @@ from towline.coordinator.state.table import TableWithArchive
 from towline.protocol import api, orders
 from towline.protocol.base import Refusal
 from towline.protocol.identity import Identity
-from towline.protocol.jobs import WRITABLE_VARIABLE, DatasetUse
+from towline.protocol.jobs import WRITABLE_VARIABLE, Cells, DatasetUse
 from towline.protocol.queue_calls import CALLER, SubmitCall, alias_of, pack
 from towline.protocol.queue_job import QueueJob
 
@@ -206,3 +206,12 @@ def test_a_next_leg_predates_the_fence_as_its_submitter_does_unless_it_names_oth
     scene.find_leader(None).state.tables.meta.fenced_from_job = 3
     tables = run_caller(scene, caller)
     assert tables.jobs["3"].predates_fence(tables.meta) == (not folders)
+
+
+def test_a_leg_that_asks_for_the_same_keeps_its_callers_cells(scene):
+    spec, caller = replace(scene.users[0].specs[0], cells=Cells()), scene.submit(steps=3)
+    specs = scene.find_leader(None).state.tables.specs
+    specs.put(caller, replace(specs[caller], cells=Cells(most_ranks=[7])))  # as under an earlier deployment.toml
+    queue = QueueJob(queue="slurm", alias=alias_of(caller, 0), follows={CALLER: "any"})
+    scene.calls.append(pack(SubmitCall(spec=replace(spec, queue=queue, programs=specs[caller].programs)), []))
+    assert run_caller(scene, caller).specs["3"].cells.most_ranks == [7]

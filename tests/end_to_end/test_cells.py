@@ -9,6 +9,7 @@ import pytest
 from tests.support.lab import running_lab, site, trace, wait_until
 from tests.support.scenario import stock_run
 from towline.client import Client
+from towline.pilot.proxy.daemon import _memory_bytes
 
 PROGRAM = Path(__file__).parents[1] / "fabric" / "programs" / "cells.c"
 # Nothing at submission shows that it shares memory.
@@ -46,6 +47,10 @@ def outcome(lab, job):
     return status, sorted(lab.towline("logs", job).stdout.splitlines()), lab.towline("history", job).stdout
 
 
+def cells_in(status):
+    return status["cells"]["most_ranks"], status["cells"]["are_whole"]
+
+
 def script(inputs, directives, command):
     (inputs / "job").write_text(f"#!/bin/sh\n#SBATCH {directives}\nsrun {command}\n")
     return "job"
@@ -54,7 +59,7 @@ def script(inputs, directives, command):
 def test_a_job_that_shares_nothing_sees_its_node_though_no_real_one_holds_it(lab, tmp_path):
     status, lines, history = ended(lab, tmp_path, "--site", "pair", script(tmp_path, "-N 1 -n 4", PLACES))
     assert lines == [f"{rank} rank-0 {rank} {rank} 4" for rank in range(4)]
-    assert status["cells"] == {"most_ranks": [4], "are_whole": False} and "ranks by cell: 4" in history
+    assert cells_in(status) == ([4], False) and "ranks by cell: 4" in history
     assert [len(each["nodes"]) for each in status["incarnations"]] == [2]
 
 
@@ -112,5 +117,31 @@ def test_a_node_is_divided_only_if_no_site_holds_it_and_a_kill_changes_nothing(l
     stop.touch()
     status, lines, history = outcome(lab, job)
     assert lines == sorted(expected.splitlines())
-    assert status["cells"] == {"most_ranks": [size], "are_whole": True} and "from here on" not in history
+    assert cells_in(status) == ([size], True) and "from here on" not in history
     assert ("So they see nodes of 2" in history) == (size == 2)
+
+
+@pytest.mark.parametrize(("directives", "warns"), [("-N 1 -n 4", True), ("-n 4", True), ("-N 2 -n 4", False)])
+def test_run_says_if_ranks_that_share_memory_see_smaller_nodes_than_their_script(lab, tmp_path, directives, warns):
+    job = script(tmp_path, directives, "true")
+    said = lab.towline("run", "--site=pair", "--env=TOWLINE_WRITABLE=/dev/shm", job, cwd=tmp_path).stderr
+    assert ("nodes of 4 ranks. So they see nodes of 2" in said) == warns
+
+
+def test_the_memory_that_pilots_have_shown_changes_no_cell_in_silence(lab, tmp_path):
+    ended(lab, tmp_path, "--site=wide", "-n", 1, "--", "true")
+    with Client(lab.home) as client:
+        site_config = client.home.deployment.sites["wide"]
+    for_two = f"{_memory_bytes(site_config) * 2 // 5 >> 20}M"
+    words = ["--site=wide", "-n", 4, "--memory-per-rank", for_two, "--", "true"]
+    assert cells_in(ended(lab, tmp_path, *words)[0]) == ([4], False)
+    said = lab.towline("run", "--env=TOWLINE_WRITABLE=/dev/shm", *words, cwd=tmp_path).stderr
+    assert "nodes of 4 ranks. So they see nodes of 2" in said
+
+
+def test_a_cache_on_the_nodes_disks_fails_no_job_whose_cells_fit_no_nodes(lab, tmp_path):
+    job = script(tmp_path, "-N 1 -n 4", "sh -c 'mkdir -p /var/tmp/cache; echo >/var/tmp/cache/$SLURM_PROCID'")
+    submitted = lab.towline("submit", "--site=pair", "--env=TOWLINE_WRITABLE=/var/tmp/cache", job, cwd=tmp_path)
+    assert "a rank may not find there what another" in submitted.stderr
+    status, _, _ = outcome(lab, *submitted.stdout.split())
+    assert (status["state"], len(status["incarnations"])) == ("completed", 1), status["reason"]

@@ -15,7 +15,7 @@ from tests.fabric.against_stock import lines_under_mpiexec
 from tests.support.memory_store import MemoryStore
 from tests.support.mesh import Mesh, spec_of, until
 from tests.support.rig import Rig
-from towline.protocol.causes import NeedsWholeCells
+from towline.protocol.causes import NeedsWholeCells, PrefersWholeCells
 from towline.protocol.jobs import Cells
 from towline.protocol.orders import Broken, Exited, Started
 
@@ -169,6 +169,6 @@ async def test_a_change_to_a_nodes_own_disk_needs_whole_cells(tmp_path, has_own_
         spec = await rig.spec(2, "sh", "-c", script, env={"TOWLINE_WRITABLE": str(disk)}, cells=cells)
         report = await rig.launch(spec, nodes).report((Broken, Exited))
         if needs_whole:
-            assert isinstance(report.cause, NeedsWholeCells) and f"{disk}/table" in report.cause.text
+            assert isinstance(report.cause, PrefersWholeCells) and f"{disk}/table" in report.cause.text
         else:
             assert report.failure is None and (disk / "table").exists()

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import msgspec
 
+from towline.client.cell_warnings import warn_about_cells
 from towline.client.datasets import Dataset, store_files, survey_dataset
 from towline.client.fetching.receipts import (
     deployment_of,
@@ -162,6 +163,8 @@ class Submission:
             for top in {paths.directory, *paths.written}
         ]
         await asyncio.to_thread(write_receipts, made, deployment_of(session.network.home))
+        if not self._in_use:
+            await warn_about_cells(session, dict(zip(ids, specs, strict=True)), self._tell)
         return ids
 
     async def _repeat(self, scans: dict[_Sent, Scanned], progress: Progress | None) -> list[JobId]:

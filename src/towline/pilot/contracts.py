@@ -111,6 +111,7 @@ class NodeContext:
     blame_disk: Callable[[str], None] = lambda text: None  # the node then gets no new job for a while
     cells: NodeCells = field(default_factory=NodeCells)
     need_whole_cells: Callable[[str], None] = lambda text: None  # like `break_off`. The text says what a rank has done
+    prefer_whole_cells: Callable[[str], None] = lambda text: None  # the same, but the job goes on if they fit no nodes
     looks: list[Look] = field(default_factory=list)  # what this node has seen of the submitter's machine. It only grows
     descriptors: JobDescriptors = field(default_factory=JobDescriptors)
     memory: JobMemory = field(default_factory=JobMemory)

@@ -122,6 +122,12 @@ class NeedsWholeCells(NodeTrouble, frozen=True):
     words = "{text}, so from here on each cell is kept on one node"
 
 
+class PrefersWholeCells(NodeTrouble, frozen=True):
+    """A rank has changed a node's own disk. Whether another will read that cannot be seen, so it fails no job."""
+
+    words = "{text}, so from here on each cell is kept on one node if its sites can hold that"
+
+
 class NetworkFault(NodeTrouble, frozen=True):
     """Messages to or from its ranks were lost."""
 
@@ -155,5 +161,7 @@ class EpochOver(Cause, frozen=True):
     site: str
 
 
-NodeBreakage = NodeUnavailable | NodeFault | FileLacking | NeedsWholeCells | NetworkFault | DataUnreadable
+NodeBreakage = (
+    NodeUnavailable | NodeFault | FileLacking | NeedsWholeCells | PrefersWholeCells | NetworkFault | DataUnreadable
+)
 Breakage = NodeBreakage | PilotEnded | RanksMissing | EpochOver

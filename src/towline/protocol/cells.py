@@ -2,7 +2,8 @@
 
 - It is a node that the batch script has asked for, or an equal part of one if no site can hold that. A job that asks
   for no nodes gets the largest cells that all of its sites hold.
-- Its size is fixed at submission, since results may depend on it. Its host name is that of its first slot.
+- Its size is fixed at submission, since results may depend on it. It follows from what `deployment.toml` states, so
+  that a repeat gets the same. Its host name is that of its first slot.
 - Names and numbers need no real node, so the scheduler may split a cell like any other ranks. It keeps cells *whole*
   only in a job whose ranks share memory, signal each other or the like. If submission has not foreseen that, the first
   such call ends the incarnation, and the job goes on from its newest checkpoint with whole cells.
@@ -82,6 +83,25 @@ def describe_cells(spec: JobSpec) -> str:
 def has_real_nodes_memory(env: Mapping[str, str]) -> bool:
     """Whether the job's files in /dev/shm are left to the real node, so that nothing shows who uses them."""
     return "/dev/shm" in map(os.path.normpath, env.get(WRITABLE_VARIABLE, "").split(":"))
+
+
+def warnings_on_cells(spec: JobSpec) -> Iterator[str]:
+    """Where its result may differ from the one under a queue. For `submit`, `run` and the job's history."""
+    if not (cells := spec.cells) or spec.ranks_per_cell:
+        return
+    for group, most in zip(groups_of(spec), cells.most_ranks, strict=True):
+        if cells.are_whole and (slots := max(group.nodes) if spec.batch else cells.divided_from) > most:
+            yield (
+                f"its ranks share memory, and not all its sites can hold its nodes of {slots} ranks. So they see nodes"
+                f" of {most}, and a result that depends on that number may differ. Choose it with --ranks-per-cell"
+            )
+            break
+    if cells.fit_no_nodes:
+        yield (
+            f"its sites cannot hold its nodes of {max(cells.most_ranks)} ranks. So if {WRITABLE_VARIABLE} names a"
+            " node's own disk, a rank may not find there what another rank of its node has written. If it must, give"
+            " --ranks-per-cell"
+        )
 
 
 class Seat(NamedTuple):

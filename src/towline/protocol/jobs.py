@@ -56,6 +56,8 @@ class Cells(Record):
 
     most_ranks: list[int] = []  # of a cell, in each of `cells.groups_of`. Empty until the coordinator has chosen
     are_whole: bool = False  # each is kept on one node
+    divided_from: int = 0  # the ranks of the cells that it would have had, if those fit no nodes and had to be whole
+    fit_no_nodes: bool = False  # so they stay split when the job changes a node's own disk
 
 
 class SuccessCheck(Record):

@@ -15,6 +15,12 @@ def ranks_per_node(sites: dict[str, Site], job: JobSubmitted) -> dict[Site, int]
     return {site: ranks for site in lasting if (ranks := ranks_in(job, _empty_node(site)))}
 
 
+def stated_ranks_per_node(sites: dict[str, Site], job: JobSubmitted) -> list[int]:
+    configs = (site.config for site in _allowed(sites, job))
+    nodes = (packing.Space(each.slots_per_node, each.memory_per_node_bytes or math.inf) for each in configs)
+    return [ranks for node in nodes if (ranks := ranks_in(job, node))]
+
+
 def ranks_in(job: JobSubmitted, node: packing.Space) -> int:
     if job.sizes:
         return packing.usable_slots(job.sizes, node)

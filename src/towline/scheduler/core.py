@@ -181,9 +181,9 @@ class Scheduler:
         """Why such a job could never run here, if so."""
         return admission.refusal(self.state.sites, job)
 
-    def ranks_per_node(self, job: JobSubmitted) -> list[int]:
-        """At each site where such a job could run."""
-        return list(admission.ranks_per_node(self.state.sites, job).values())
+    def stated_ranks_per_node(self, job: JobSubmitted) -> list[int]:
+        """At each site where such a job could run, by `deployment.toml` alone and not by what pilots have shown."""
+        return admission.stated_ranks_per_node(self.state.sites, job)
 
     def reason(self, job: JobId) -> str | None:
         """Why the job waits, in one line."""

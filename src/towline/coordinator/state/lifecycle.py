@@ -33,7 +33,7 @@ from towline.coordinator.state.turns import take_first
 from towline.coordinator.state.user_events import UserEvents
 from towline.protocol import orders, stops
 from towline.protocol.base import JobId
-from towline.protocol.causes import DataUnreadable, NeedsWholeCells, NetworkFault
+from towline.protocol.causes import DataUnreadable, NeedsWholeCells, NetworkFault, PrefersWholeCells
 from towline.protocol.jobs import JobSpec
 from towline.scheduler import events as news
 from towline.scheduler import instructions as plans
@@ -239,8 +239,8 @@ class Lifecycle:
                 self.user_events.taken(job, report)
             case orders.Carried():
                 context.apply(job, events.NetworkMeasured(report.network))
-            case orders.Broken(cause=NeedsWholeCells() as cause) if job.is_live:
-                if remedy := make_cells_whole(context, job.id):
+            case orders.Broken(cause=NeedsWholeCells() | PrefersWholeCells() as cause) if job.is_live:
+                if remedy := make_cells_whole(context, job, may_stay_split=isinstance(cause, PrefersWholeCells)):
                     context.apply(job, events.StopWanted(misfit := stops.NeverFits(f"{cause.text}, {remedy}")))
                     context.apply(job, events.TerminationWanted("failed", misfit))
                 else:

@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from towline.coordinator.state.admission import check_deliveries, check_key, check_specs
-from towline.coordinator.state.cells import warning_on_cells, with_sized_cells, words_on_cells
+from towline.coordinator.state.cells import with_sized_cells, words_on_cells
 from towline.coordinator.state.chains.followed import has_settled
 from towline.coordinator.state.chains.legs import needing
 from towline.coordinator.state.chains.recounts import Recounts
@@ -39,7 +39,7 @@ from towline.coordinator.state.story import page_keys
 from towline.coordinator.state.tied_events import inherited_puts
 from towline.protocol.api import roots_of
 from towline.protocol.base import Digest, JobId, Refusal
-from towline.protocol.cells import sizes_to_pack
+from towline.protocol.cells import sizes_to_pack, warnings_on_cells
 from towline.protocol.jobs import JobSpec
 from towline.protocol.levels import FIRST_LEVEL, LEVEL
 from towline.protocol.user_events import UserEvent
@@ -327,7 +327,7 @@ class Submissions:
 
     def _narrate_submission(self, job: Job, spec: JobSpec, text: str) -> None:
         self._context.narrate(job, "submitted", text + words_on_cells(spec))
-        if warning := warning_on_cells(spec):
+        for warning in warnings_on_cells(spec):
             self._context.narrate(job, "warning", warning)
 
     def _note_rerun(self, job: Job, event: Repeated) -> None:
@@ -360,7 +360,7 @@ class Submissions:
         jobs = [str(tables.meta.next_job + index) for index in range(len(specs))]
         tables.meta.next_job += len(jobs)
         tables.submissions.put(name, Submission(jobs=jobs, level=LEVEL, asked_in=tables.meta.revision))
-        for each, spec in zip(jobs, with_sized_cells(context, specs), strict=True):
+        for each, spec in zip(jobs, with_sized_cells(context, specs, tables.specs[caller.id]), strict=True):
             job = replace(self._new_job(each, caller.user, name, spec), chain_predates_fence=predates_fence)
             if (old := repeated.get(spec.member)) and spec.deliveries:
                 tries = filter(None, map(tables.jobs.get, [old.id, *old.reruns]))

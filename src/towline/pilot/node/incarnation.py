@@ -48,6 +48,7 @@ from towline.protocol.causes import (
     NodeBreakage,
     NodeFault,
     NodeUnavailable,
+    PrefersWholeCells,
 )
 from towline.protocol.gang import NodeState
 from towline.protocol.looks import decode_looks
@@ -139,6 +140,7 @@ class NodeIncarnation:
             announce_image=announcer.note_image,
             avoid_site=lambda reason: self.break_off(reason, FileLacking),
             need_whole_cells=lambda text: self.break_off(text, NeedsWholeCells),
+            prefer_whole_cells=lambda text: self.break_off(text, PrefersWholeCells),
             note=self._note,
             network_dir=self._hold_network_directory(),
             blame_provider=lambda why: self.break_off(why, functools.partial(NetworkFault, provider=self._network)),

@@ -3,6 +3,7 @@
 Ranks with one host name take their node's disks to be common, so one may write below TOWLINE_WRITABLE for the others to
 read. Whether they will cannot be seen. So before its first change on each disk, a node tells the others which disk that
 is. A node that holds a part of one of the same cells, and has another disk there, breaks off.
+That is only a precaution, so it is left out if no site can hold the cells.
 """
 
 import contextlib
@@ -25,7 +26,7 @@ class OwnDisks:
 
     async def before_change(self, path: bytes) -> None:
         cells = self._context.launch.spec.cells
-        if not cells or cells.are_whole or self._exchange.nodes == 1:
+        if not cells or cells.are_whole or cells.fit_no_nodes or self._exchange.nodes == 1:
             return
         if (disk := self._disk_of(path)) not in self._are_compared:
             if disk not in self._told:
@@ -36,7 +37,7 @@ class OwnDisks:
 
     def on_change(self, change: ChangesDisk, origin: int) -> None:
         if self._shares_a_cell_with(origin) and self._disk_of(change.path) != change.disk:
-            self._context.need_whole_cells(f"it changes {readable(change.path)}, which a cell's nodes do not share")
+            self._context.prefer_whole_cells(f"it changes {readable(change.path)}, which a cell's nodes do not share")
 
     def _shares_a_cell_with(self, other: int) -> bool:
         launch = self._context.launch
