@@ -5,6 +5,7 @@
 #include <limits.h>
 #include <signal.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <sys/msg.h>
 #include <sys/sem.h>
 #include <sys/shm.h>
@@ -15,7 +16,9 @@ int cell_number(void) { return shim_cell_ranks() ? shim_cell() : own_id(); }
 
 int put_cell_name(char *name) { return sprintf(name, "rank-%d", shim_cell()); }
 
-static bool may_be_split(void) { return shim_cell_ranks() > 1 && SYS(access, WHOLE_CELLS_FILE, F_OK); }
+static bool are_cells_whole(void) { return !SYS(access, WHOLE_CELLS_FILE, F_OK); }
+
+static bool may_be_split(void) { return shim_cell_ranks() > 1 && !are_cells_whole(); }
 
 /* The proxy ends the incarnation. No cut may hold a process that waits for that. */
 void need_whole_cell(enum cell_use use) {
@@ -27,23 +30,32 @@ void need_whole_cell(enum cell_use use) {
     shim_leave();
 }
 
-/* A process that cannot be found may be on another node, or may be a child that has ended. Scripts often try to end
- * such a child, or ask whether it lives. Its id is then this node's, unless it had ended before a move. */
-static bool may_be_another_ranks(int pid, int signal) {
-    int host_pid = shim_host_pid(pid);
-    long session = SYS(getsid, host_pid);
-    if (session < 0 && !shim_is_nodes_pid(pid)) return true;
-    if (session < 0) return transport_was_opened() || signal == SIGUSR1 || signal == SIGUSR2 || signal >= SIGRTMIN;
-    if (session == SYS(getsid, 0) || host_pid == SYS(getppid)) return false;
-    return SYS(waitid, P_PID, host_pid, &(siginfo_t){0}, WEXITED | WNOHANG | WNOWAIT, 0) == -ECHILD;
+void seek_in_cell(const char *what, long first, long second) {
+    char question[64];
+    if (!files_seek_in_cell || are_cells_whole()) return;
+    snprintf(question, sizeof question, "%s %ld %ld", what, first, second);
+    files_seek_in_cell(question);
 }
 
-EXPORT void cell_before_signal(int pid, int signal) {
+bool seek_unix_socket(const struct sockaddr *address, socklen_t bytes) {
+    bool is_miss = (errno == ENOENT || errno == ECONNREFUSED) && address && address->sa_family == AF_UNIX;
+    if (!is_miss || !files_seek_socket || shim_level() < SINCE_SOCKETS_SOUGHT_IN_CELL) return false;
+    if (!are_cells_whole()) files_seek_socket(address, bytes);
+    return true;
+}
+
+static bool is_of_own_rank(int pid) {
+    int host_pid = shim_host_pid(pid);
+    if (!shim_is_nodes_pid(pid)) return false;
+    if (SYS(getsid, host_pid) == SYS(getsid, 0) || host_pid == SYS(getppid)) return true;
+    return !SYS(waitid, P_PID, host_pid, &(siginfo_t){0}, WEXITED | WNOHANG | WNOWAIT, 0);
+}
+
+/* Any other process may be another rank's, or may have ended, as scripts often try to end a child that has. */
+EXPORT void cell_before_signal(int pid) {
     shim_enter();
-    if (pid > 0 && may_be_split() && may_be_another_ranks(pid, signal)) need_whole_cell(CELL_SIGNAL);
-    bool is_group = pid < -1 && pid != INT_MIN;
-    if (is_group && may_be_split() && !shim_is_nodes_pid(-pid) && SYS(kill, shim_host_pid(pid), 0) == -ESRCH)
-        need_whole_cell(CELL_SIGNAL);
+    bool names_one = pid > 0 || (pid < -1 && pid != INT_MIN);
+    if (names_one && may_be_split() && !is_of_own_rank(abs(pid))) seek_in_cell("process", abs(pid), pid < 0);
     shim_leave();
 }
 

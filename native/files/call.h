@@ -64,7 +64,9 @@ enum {
     LOOK_AT_REPLACED,
     OPEN_PIPE,
     HOLD,
-    LOOK_AT_HELD
+    LOOK_AT_HELD,
+    SEEK_IN_CELL,
+    SEEK_SOCKET_FILE
 };
 enum { OUTSIDE_CONTENT, OUTSIDE_NAME, OUTSIDE_PERHAPS, OUTSIDE_NAMELESS };
 /* `to` of a request about a path; `from` is then the rank. Earlier releases also send 3 to 5 for files. */

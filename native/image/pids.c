@@ -116,16 +116,16 @@ static int note_and_send(int target, int signal) {
     return send_signal(target, signal);
 }
 EXPORT int kill(pid_t pid, int signal) {
-    if (cell_before_signal) cell_before_signal(pid, signal);
+    if (cell_before_signal) cell_before_signal(pid);
     return ATOMICALLY(note_and_send(host_pid(pid), signal));
 }
 EXPORT int killpg(pid_t group, int signal) { return kill(-group, signal); }
 EXPORT int tgkill(pid_t pid, pid_t tid, int signal) {
-    if (cell_before_signal) cell_before_signal(pid, signal);
+    if (cell_before_signal) cell_before_signal(pid);
     return ATOMICALLY(NEXT(syscall)(SYS_tgkill, host_pid(pid), host_task(tid), host_signal(signal)));
 }
 EXPORT int sigqueue(pid_t pid, int signal, union sigval value) {
-    if (cell_before_signal) cell_before_signal(pid, signal);
+    if (cell_before_signal) cell_before_signal(pid);
     return ATOMICALLY(NEXT(sigqueue)(host_pid(pid), host_signal(signal), value));
 }
 

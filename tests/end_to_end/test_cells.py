@@ -1,7 +1,9 @@
 """Which cells a job gets, and when they are kept whole, on sites whose nodes have four and two slots."""
 
 import json
+import shutil
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -23,6 +25,16 @@ meet() { touch $1$SLURM_PROCID; until [ $(ls $1* | wc -l) = $SLURM_NTASKS ]; do 
 echo $SLURM_PROCID > /dev/shm/$1.$SLURM_PROCID.txt; meet made
 [ $MPI_LOCALRANKID != 0 ] || echo $(cat /dev/shm/$1.*.txt) : $(cd /dev/shm; ls $1.* | cut -d . -f 2-)
 meet read
+"""
+SERVER = """import os, socket, sys
+server = socket.create_server(("", 0))
+print(server.getsockname()[1], file=open(f"new{sys.argv[1]}", "w"), flush=True)
+os.rename(f"new{sys.argv[1]}", f"port{sys.argv[1]}")
+server.accept()
+"""
+SERVERS = """for n in 0 1 2 3; do srun -n 1 --exact python server.py $n & done
+for n in 0 1 2 3; do until [ -e port$n ]; do sleep 0.05; done; done
+for n in 0 1 2 3; do cat </dev/tcp/$(hostname)/$(cat port$n) || exit; done; wait
 """
 PLACES = "sh -c 'echo $SLURM_PROCID $(hostname) $SLURM_LOCALID $MPI_LOCALRANKID $MPI_LOCALNRANKS'"
 
@@ -145,3 +157,33 @@ def test_a_cache_on_the_nodes_disks_fails_no_job_whose_cells_fit_no_nodes(lab, t
     assert "a rank may not find there what another" in submitted.stderr
     status, _, _ = outcome(lab, *submitted.stdout.split())
     assert (status["state"], len(status["incarnations"])) == ("completed", 1), status["reason"]
+
+
+def test_the_kill_of_a_child_that_ended_before_a_move_needs_no_whole_cell(lab, tmp_path):
+    go = lab.home.with_name("shared") / "go-killing"
+    (tmp_path / "rank").write_text(
+        f"true & wait; touch ready$SLURM_PROCID; until [ -e {go} ]; do sleep 0.05; done; kill $! 2>/dev/null; echo $?"
+    )
+    words = ["--site=pair", f"--env=TOWLINE_WRITABLE={go.parent}", script(tmp_path, "-N 1 -n 4", "bash rank")]
+    [job] = lab.towline("submit", *words, cwd=tmp_path).stdout.split()
+    wait_until(lambda: lab.towline("ls", job, check=False).stdout.count("ready") == 4, 120)
+    lab.towline("hold", job)
+    with Client(lab.home) as client:
+        wait_until(lambda: client.status(job).state == "queued", 120)
+    go.touch()
+    lab.towline("release", job)
+    status, lines, _ = outcome(lab, job)
+    assert (status["state"], lines) == ("completed", ["1"] * 4), status["reason"]
+    assert status["incarnations"][-1]["resumed_from"]
+
+
+def test_a_miss_of_an_abstract_socket_or_of_a_one_task_steps_listener_is_a_sign(lab, tmp_path):
+    shutil.copy(PROGRAM.with_name("channels.py"), tmp_path)
+    (tmp_path / "server.py").write_text(SERVER)
+    for commands, words in [
+        (f"srun {sys.executable} channels.py {tmp_path.name} abstract", "two ranks use the socket @"),
+        (SERVERS.replace("python", sys.executable), "connects to port"),
+    ]:
+        (tmp_path / "job").write_text(f"#!/bin/bash\n#SBATCH -N 1 -n 4\n{commands}\n")
+        status, _, _ = ended(lab, tmp_path, "--site=pair", "job")
+        assert words in status["reason"] and "--ranks-per-cell 2" in status["reason"]

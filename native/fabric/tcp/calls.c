@@ -15,11 +15,23 @@ const struct sockaddr *for_kernel(const struct sockaddr *given, socklen_t *bytes
     return (void *)room;
 }
 
+/* A datagram that is sent to the wrong node shows no miss. So a socket that others may send to is a sign, like a
+ * listener: one that is given a port, or that is asked which port it has got. */
+static void note_if_udp_server(int fd, const struct sockaddr *own, socklen_t bytes) {
+    struct endpoint at;
+    struct sockaddr_in6 peer;
+    int protocol = 0;
+    if (!read_endpoint(own, bytes, &at) || !at.port || shim_level() < SINCE_SOCKETS_SOUGHT_IN_CELL) return;
+    SYS(getsockopt, fd, SOL_SOCKET, SO_PROTOCOL, &protocol, &(socklen_t){sizeof protocol});
+    if (protocol == IPPROTO_UDP && SYS(getpeername, fd, &peer, &(socklen_t){sizeof peer})) need_whole_cell(CELL_SOCKET);
+}
+
 EXPORT int bind(int fd, __CONST_SOCKADDR_ARG at, socklen_t bytes) {
     struct endpoint endpoint;
     struct sockaddr_in6 room;
     long result = read_endpoint(at.__sockaddr__, bytes, &endpoint) ? bind_in_job(fd, endpoint) : NOT_OURS;
     if (result != NOT_OURS) return with_errno(result);
+    note_if_udp_server(fd, at.__sockaddr__, bytes);
     const struct sockaddr *real = for_kernel(at.__sockaddr__, &bytes, &room);
     return NEXT(bind)(fd, real, bytes);
 }
@@ -40,7 +52,9 @@ EXPORT int connect(int fd, __CONST_SOCKADDR_ARG to, socklen_t bytes) {
     long result = read_endpoint(to.__sockaddr__, bytes, &endpoint) ? connect_in_job(fd, endpoint) : NOT_OURS;
     if (result != NOT_OURS) return with_errno(result);
     const struct sockaddr *real = for_kernel(to.__sockaddr__, &bytes, &room);
-    if ((result = NEXT(connect)(fd, real, bytes))) explain_no_route(real, bytes);
+    result = NEXT(connect)(fd, real, bytes);
+    if (result && seek_unix_socket(real, bytes)) result = NEXT(connect)(fd, real, bytes);
+    if (result) explain_no_route(real, bytes);
     return result;
 }
 
@@ -79,6 +93,7 @@ EXPORT int getsockname(int fd, __SOCKADDR_ARG address, socklen_t *bytes) {
     if (!own_name(fd, &own)) {
         socklen_t room = bytes ? *bytes : 0;
         int result = NEXT(getsockname)(fd, address, bytes);
+        if (!result && *bytes <= room) note_if_udp_server(fd, address.__sockaddr__, *bytes);
         if (!result && *bytes <= room) show_host_for_node(fd, address.__sockaddr__, bytes);
         return result;
     }

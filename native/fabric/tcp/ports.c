@@ -218,6 +218,9 @@ static long try_to_connect(const struct hosts *hosts, int fd, int port, struct e
     int others = slot < 0 && hosts->header.is_one_machine ? MOST_HOSTS_TRIED : 0;
     for (host.next_host = 0; result == -ECONNREFUSED && others-- && find_host(hosts, host.next_host, &host);)
         if (host.host != hosts->own) result = connect_to_host(hosts, fd, port, host, to);
+    bool is_any_host = slot < 0 && hosts->header.is_one_machine;
+    if (result == -ECONNREFUSED && shim_level() >= SINCE_SOCKETS_SOUGHT_IN_CELL)
+        seek_in_cell(is_any_host ? "any-listener" : "listener", slot < 0 ? hosts->own : (uint32_t)slot, to.port);
     return result == -ECONNREFUSED && may_be_nodes_own && !is_door(to.port) ? NOT_OURS : result;
 }
 

@@ -3,6 +3,7 @@
  * TCP takes the first bytes that are sent after the peer has closed, as when a server answers a client's goodbye. A Unix
  * socket raises SIGPIPE at once. To spare all other descriptors a system call, a process keeps hints of which are
  * connections. A hint that is out of date only costs a call. */
+#include "fabric/cell.h"
 #include "tcp.h"
 #include <errno.h>
 #include <poll.h>
@@ -80,7 +81,11 @@ EXPORT ssize_t sendmsg(int fd, const struct msghdr *message, int flags) {
         return may_be_connection(fd) ? send_as_tcp(fd, message, flags) : next_sendmsg()(fd, message, flags);
     struct msghdr changed = *message;
     changed.msg_name = (void *)for_kernel(message->msg_name, &changed.msg_namelen, &room);
-    if (!may_be_connection(fd) || !own_name(fd, &name)) return next_sendmsg()(fd, &changed, flags);
+    if (!may_be_connection(fd) || !own_name(fd, &name)) {
+        ssize_t sent = next_sendmsg()(fd, &changed, flags);
+        bool is_repeated = sent < 0 && seek_unix_socket(changed.msg_name, changed.msg_namelen);
+        return is_repeated ? next_sendmsg()(fd, &changed, flags) : sent;
+    }
     changed.msg_name = NULL; /* TCP ignores it */
     changed.msg_namelen = 0;
     return send_as_tcp(fd, &changed, flags);
@@ -91,7 +96,8 @@ EXPORT ssize_t sendto(int fd, const void *at, size_t bytes, int flags, __CONST_S
     struct msghdr message = {(void *)to.__sockaddr__, to_bytes, &(struct iovec){(void *)at, bytes}, 1};
     if (may_be_connection(fd)) return sendmsg(fd, &message, flags);
     const struct sockaddr *real = for_kernel(to.__sockaddr__, &to_bytes, &room);
-    return next_sendto()(fd, at, bytes, flags, real, to_bytes);
+    ssize_t sent = next_sendto()(fd, at, bytes, flags, real, to_bytes);
+    return sent < 0 && seek_unix_socket(real, to_bytes) ? next_sendto()(fd, at, bytes, flags, real, to_bytes) : sent;
 }
 
 EXPORT ssize_t send(int fd, const void *at, size_t bytes, int flags) {

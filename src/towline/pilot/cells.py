@@ -22,6 +22,7 @@ class NodeCells:
     def __init__(self) -> None:
         self._steps: dict[int, StepCells] = {}
         self._are_whole = False
+        self.listeners: dict[int, dict[int, int]] = {}  # the inode of the last TCP listener here, by port and host
 
     def add(self, spec: JobSpec, step: Step, run_dir: RunPath) -> None:
         """Before any of the step's ranks starts or is restored on this node."""
@@ -43,6 +44,10 @@ class NodeCells:
 
     def seat_of(self, process: int) -> Seat | None:
         return cells.seat_of(process) if (cells := self._step_of(process)) else None
+
+    def seated_with(self, process: int) -> list[int]:
+        """The ranks of its step and cell, on whichever nodes. Empty if this node has no part in the step."""
+        return cells.members(process) if (cells := self._step_of(process)) else []
 
     def may_be_split(self, process: int) -> bool:
         return not self._are_whole and (seat := self.seat_of(process)) is not None and seat.ranks > 1

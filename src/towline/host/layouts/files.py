@@ -333,6 +333,8 @@ class Kind(enum.IntEnum):
     OPEN_PIPE = 31
     HOLD = 32
     LOOK_AT_HELD = 33
+    SEEK_IN_CELL = 34
+    SEEK_SOCKET_FILE = 35
 
 
 class MountsHeader(ctypes.Structure):

@@ -48,13 +48,14 @@ from towline.pilot.files.replica.changes import (
     Claimed,
     CountAnew,
     Dropped,
-    FoundInMemory,
+    Found,
     OpensPipe,
     ProgramNews,
     ReadOutside,
     Recalled,
     Released,
     ShortOfRoom,
+    SoughtInCell,
     SoughtInMemory,
     Stuck,
 )
@@ -543,8 +544,12 @@ class Workspace:
             self._unlinked.hurry()
         elif isinstance(change, ProgramNews):
             self._running.on_news(change.news, change.id)
-        elif isinstance(change, SoughtInMemory | FoundInMemory):
-            self._outside.memory.on_change(change, origin)
+        elif isinstance(change, SoughtInMemory):
+            self._outside.memory.on_sought(change, origin)
+        elif isinstance(change, SoughtInCell):
+            self._outside.cell_search.on_sought(change, origin)
+        elif isinstance(change, Found):
+            self._outside.questions.on_found(change)
         elif isinstance(change, ChangesDisk):
             self._outside.disks.on_change(change, origin)
         elif isinstance(change, ReadOutside):

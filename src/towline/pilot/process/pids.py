@@ -129,7 +129,11 @@ class PidTable:
         """Raises OSError if it has gone, or if its rank has the host's ids."""
         if (rank := rank_of(pid)) is None:
             return cls()
-        run_dir = RunPath(Path(f"/proc/{pid}/fd/{RUN_DIR_FD}"))
+        return cls.of_rank(RunPath(Path(f"/proc/{pid}/fd/{RUN_DIR_FD}")), rank)
+
+    @classmethod
+    def of_rank(cls, run_dir: RunPath, rank: int) -> "PidTable":
+        """Raises FileNotFoundError if it has the host's ids."""
         (generation, _), *pairs = _PAIR.iter_unpack(_path(run_dir, rank).read_bytes())
         table = cls(generation, restored={host_id: program_id for program_id, host_id in pairs})
         if (run_dir / _WINDOW_FILE).exists():

@@ -1,8 +1,10 @@
 """What /proc says about a process. All of it can be read without the right to trace."""
 
+import contextlib
 import ctypes
 import os
 import re
+from collections.abc import Iterator
 from typing import NamedTuple
 
 from towline.pilot.process import layout
@@ -127,6 +129,14 @@ def children(pid: int) -> list[int]:
 
 def descriptors(pid: int) -> list[int]:
     return sorted(map(int, os.listdir(f"/proc/{pid}/fd")))
+
+
+def open_objects(pid: int) -> Iterator[bytes]:
+    """What its descriptors lead to. Nothing if it has gone."""
+    with contextlib.suppress(OSError):
+        for fd in descriptors(pid):
+            with contextlib.suppress(OSError):
+                yield link(pid, f"fd/{fd}")
 
 
 def system_call(*words: int) -> int:

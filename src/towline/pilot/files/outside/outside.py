@@ -9,7 +9,9 @@ from pathlib import Path
 from towline.pilot.contracts import NodeContext
 from towline.pilot.files.coherence.exchange import Exchange
 from towline.pilot.files.errors import readable
+from towline.pilot.files.outside.cell_search import CellSearch
 from towline.pilot.files.outside.own_disks import OwnDisks
+from towline.pilot.files.outside.questions import Questions
 from towline.pilot.files.outside.shared_memory import SharedMemory, is_always_allowed
 from towline.protocol.jobs import WRITABLE_VARIABLE
 from towline.protocol.levels import Since
@@ -45,7 +47,9 @@ class Outside:
         self._first_rank = context.launch.nodes[context.node].ranks[0]
         self._fence, self._site = context.fence, context.launch.nodes[context.node].endpoint.site
         self.on_node, self.is_of_another_process = context.fence.on_node, context.fence.is_of_another_process
-        self.memory = SharedMemory(context, exchange, self.is_named)
+        self.questions = Questions(exchange)
+        self.memory = SharedMemory(context, self.questions, self.is_named)
+        self.cell_search = CellSearch(context, root, self.questions)
         self.disks = OwnDisks(context, exchange)
         self._is_strict = context.launch.level >= Since.NO_DROPPED_WRITES
 

@@ -17,7 +17,6 @@ node's file, and does not make its own within a minute.
 
 import asyncio
 import contextlib
-import itertools
 import os
 import re
 from collections.abc import Callable, Collection
@@ -25,10 +24,10 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from towline.pilot.contracts import CannotCut, NodeContext
-from towline.pilot.files.coherence.exchange import Exchange
 from towline.pilot.files.errors import readable
 from towline.pilot.files.outside.divided_nodes import names_of_other_cells, uses_another_cells
-from towline.pilot.files.replica.changes import FoundInMemory, SoughtInMemory
+from towline.pilot.files.outside.questions import Questions
+from towline.pilot.files.replica.changes import SoughtInMemory
 from towline.pilot.process import procfs
 from towline.pilot.process.node_objects import SHARED_MEMORY_DIR, NodeObjects, is_shared_memory
 from towline.pilot.process.pids import rank_of
@@ -70,9 +69,9 @@ def _two_ranks_use(path: bytes) -> str:
 
 
 class SharedMemory:
-    def __init__(self, context: NodeContext, exchange: Exchange, is_named: Callable[[bytes], bool]) -> None:
+    def __init__(self, context: NodeContext, questions: Questions, is_named: Callable[[bytes], bool]) -> None:
         """`is_named` tells the places in TOWLINE_WRITABLE, which are each node's own."""
-        self._fail, self._exchange, self._is_named = context.fail, exchange, is_named
+        self._fail, self._questions, self._is_named = context.fail, questions, is_named
         self._cells, self._need_whole_cells = context.cells, context.need_whole_cells
         self._launch, self._spec = context.launch, context.launch.spec
         self._on_node, self._objects = context.fence.on_node, NodeObjects(context.run_dir, context.fence)
@@ -81,8 +80,6 @@ class SharedMemory:
         self._makers: dict[bytes, _Maker] = {}  # of the latest names. The notes of `NodeObjects` have all
         self.abandoned: set[bytes] = set()  # each cut saves them
         self._bound: dict[bytes, dict[int, int]] = {}  # abstract sockets and ports: each inode, and who bound it
-        self._questions = itertools.count()
-        self._answers: dict[int, dict[bytes, int]] = {}  # for each open question: paths and sizes
         self._listing = asyncio.Lock()
         self._of_other_cells: dict[bytes, bytes] = {}  # in the newest listing: see divided_nodes.py
         self._missed: dict[bytes, asyncio.TimerHandle] = {}  # only in a job of an earlier release
@@ -210,7 +207,7 @@ class SharedMemory:
         return {
             inode: pid
             for inode, pid in binders.items()
-            if inode in listed or (_PORT.fullmatch(name) and _has_socket(pid, inode))
+            if inode in listed or (_PORT.fullmatch(name) and b"socket:[%d]" % inode in procfs.open_objects(pid))
         }
 
     async def on_listed(self) -> None:
@@ -237,26 +234,16 @@ class SharedMemory:
                 self._fail(_two_ranks_use(path))
 
     async def _ask_others(self, path: bytes) -> dict[bytes, int]:
-        """The sizes of the files that ranks on other nodes own there. A node answers before it reports as settled."""
-        answers = self._answers[question := next(self._questions)] = dict[bytes, int]()
-        try:
-            self._exchange.flush(SoughtInMemory(0, path, question))
-            await self._exchange.settle()
-        finally:
-            del self._answers[question]
-        return answers
+        """The sizes of the files that ranks on other nodes own there."""
+        return await self._questions.ask(SoughtInMemory(0, path))
 
-    def on_change(self, change: SoughtInMemory | FoundInMemory, origin: int) -> None:
-        if isinstance(change, FoundInMemory):
-            if change.asker == self._exchange.node and change.question in self._answers:
-                self._answers[change.question] |= change.sizes_bytes
-            return
+    def on_sought(self, change: SoughtInMemory, origin: int) -> None:
         if self._still_bound(change.path):
-            self._exchange.flush(FoundInMemory(0, origin, change.question, {change.path: 0}))
+            self._questions.answer(change, origin, {change.path: 0})
             return
         paths = self._taken_here() if change.path == SHARED_MEMORY_DIR else [change.path]
         if sizes_bytes := {path: self._size_bytes(path) for path in paths if self.owner_here(path) is not None}:
-            self._exchange.flush(FoundInMemory(0, origin, change.question, sizes_bytes))
+            self._questions.answer(change, origin, sizes_bytes)
         elif self.is_strict and (former := self._makers.pop(change.path, None)):  # the asker may make it on this host
             self._objects.forget(former.rank, change.path)
 
@@ -271,12 +258,3 @@ class SharedMemory:
             if not final:
                 raise CannotCut(_two_ranks_use(path))
             self._fail(_two_ranks_use(path))
-
-
-def _has_socket(pid: int, inode: int) -> bool:
-    with contextlib.suppress(OSError):
-        for fd in procfs.descriptors(pid):
-            with contextlib.suppress(OSError):
-                if procfs.link(pid, f"fd/{fd}") == b"socket:[%d]" % inode:
-                    return True
-    return False

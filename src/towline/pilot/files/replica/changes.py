@@ -4,6 +4,7 @@
 """
 
 from collections.abc import Iterable
+from typing import Literal
 
 import msgspec
 
@@ -135,15 +136,26 @@ class SoughtInMemory(_Change):
     """Asks whether a rank owns this name in /dev/shm. The path of /dev/shm itself asks for all names. `id` is 0."""
 
     path: bytes
-    question: int
+    question: int = 0
 
 
-class FoundInMemory(_Change):
-    """The answer of a node where one does. `id` is 0."""
+class SoughtInCell(_Change):
+    """Asks whether the node has something that a process has missed. See `cell_search.py`. `id` is 0."""
+
+    what: Literal["process", "group", "listener", "socket"]
+    cell: int | None  # its first slot. None stands for any
+    rank: int  # that asks
+    number: int  # the id of a process or group, or a port
+    name: bytes  # of a Unix socket
+    question: int = 0
+
+
+class Found(_Change):
+    """The answer of a node that has what was sought. `id` is 0."""
 
     asker: int
     question: int
-    sizes_bytes: dict[bytes, int]  # by path
+    sizes_bytes: dict[bytes, int]  # by name
 
 
 class ChangesDisk(_Change):
@@ -191,7 +203,7 @@ class Stuck(_Change):
 
 NameChange = Created | Linked | Removed | Renamed
 ContentChange = Wrote | Resized | Touched
-_AboutOutside = ReadOutside | SoughtInMemory | FoundInMemory | ChangesDisk | Echo | ProgramNews | OpensPipe
+_AboutOutside = ReadOutside | SoughtInMemory | SoughtInCell | Found | ChangesDisk | Echo | ProgramNews | OpensPipe
 AboutHolding = Holds | LetGo | AskedHolder | ToldByHolder
 _AboutClaims = Claimed | Recalled | Released | Wanted | AboutHolding
 Change = NameChange | ContentChange | _AboutClaims | Dropped | CountAnew | ShortOfRoom | Stuck | _AboutOutside

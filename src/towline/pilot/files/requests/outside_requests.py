@@ -43,6 +43,8 @@ class OutsideRequests:
             Kind.NAMED_IN_MEMORY: self._named_in_memory,
             Kind.REMOVE_ELSEWHERE: self._remove_stand_in,
             Kind.BIND_ABSTRACT: self._bind_abstract,
+            Kind.SEEK_IN_CELL: self._seek_in_cell,
+            Kind.SEEK_SOCKET_FILE: self._seek_socket_file,
             Kind.KILLED: self._killed,
             Kind.LOOK_AT_REPLACED: self._look_at_replaced,
         }
@@ -65,6 +67,14 @@ class OutsideRequests:
     async def _bind_abstract(self, request: Request) -> int:
         await self._memory.on_bound(request.real_path, request.detail, request.thread)
         return int(self._header.epoch)
+
+    async def _seek_in_cell(self, request: Request) -> int:
+        is_found = await self._outside.cell_search.on_asked(request.real_path, request.start)
+        return -errno.EXDEV if is_found else int(self._header.epoch)
+
+    async def _seek_socket_file(self, request: Request) -> int:
+        is_found = await self._outside.cell_search.on_socket_missed(_path_of(request), request.start)
+        return -errno.EXDEV if is_found else int(self._header.epoch)
 
     async def _remove_stand_in(self, _: Request) -> int:
         """Only a process of an earlier release asks. The file stays its maker's, as on a cluster."""

@@ -15,7 +15,7 @@ from towline.pilot.contracts import NodeContext
 from towline.pilot.image.records import RankImage
 from towline.pilot.image.tcp.doors import Doors
 from towline.pilot.image.tcp.ends import Ends
-from towline.pilot.image.tcp.names import Name, Names, name_at, plain, widened
+from towline.pilot.image.tcp.names import Name, Names, fields_of, name_at, plain, widened
 from towline.pilot.image.tcp.rejoining import Rejoining
 from towline.pilot.image.tcp.relay import Relay, Stamps
 
@@ -32,6 +32,7 @@ def carries_tcp(context: NodeContext) -> bool:
 class JobTcp:
     def __init__(self, context: NodeContext, stamps: Stamps) -> None:
         names = self._names = Names()
+        self._cells = context.cells
         self._relay = Relay(context, names, stamps)
         self._doors, self.ends = Doors(self._relay), Ends(context, self._relay)
         self._tasks = Tasks(lambda error: context.break_off(f"the job's TCP could not be served: {error!r}"))
@@ -68,12 +69,17 @@ class JobTcp:
             request, error = TcpRequest.from_buffer_copy(data), errno.EINVAL
             listeners = list(map(plain, request.candidates[: request.count]))
             if listeners and request.listener_inode:
-                await self._doors.open(listeners[0], request.listener_inode)
+                await self._on_listening(listeners[0], request.listener_inode)
                 error = 0
             elif client and not (error := await self._relay.open(client, sock, listeners, first=_ANSWER.pack(0))):
                 unless_carried.pop_all()
                 return
             sock.send(_ANSWER.pack(error), socket.MSG_NOSIGNAL)
+
+    async def _on_listening(self, listener: Name, inode: int) -> None:
+        fields = fields_of(listener)
+        self._cells.listeners.setdefault(fields.own.port, {})[fields.host] = inode
+        await self._doors.open(listener, inode)
 
     def restore(self, images: Mapping[int, RankImage], unread: Mapping[int, BinaryIO]) -> Rejoining:
         """Nothing flows before `go_on`."""
@@ -91,7 +97,7 @@ class JobTcp:
         self._relay.go_on()
         self._doors.admits = True
         while self._restored:
-            self._tasks.start(self._doors.open(*self._restored.pop()))
+            self._tasks.start(self._on_listening(*self._restored.pop()))
 
     async def close(self) -> None:
         await self._tasks.close()
