@@ -59,17 +59,26 @@ EXPORT void cell_before_signal(int pid) {
     shim_leave();
 }
 
-EXPORT int shmget(key_t key, size_t size, int flags) {
-    need_whole_cell(CELL_SYSTEM_V);
-    return NEXT(shmget)(key, size, flags);
+/* A key has one owner: see pilot/files/outside/system_v_keys.py. `id` is that of its object, or negative. */
+static int if_own(int result, const char *kind, key_t key, long id, bool was_absent) {
+    char report[64];
+    if (key == IPC_PRIVATE || id < 0 || !files_report_system_v || shim_level() < SINCE_NAMES_OF_ONE_JOB) return result;
+    snprintf(report, sizeof report, "%s %u %ld %d", kind, (unsigned)key, id, was_absent);
+    long error = files_report_system_v(report);
+    if (error) errno = -error;
+    return error ? -1 : result;
 }
 
-EXPORT int semget(key_t key, int count, int flags) {
-    need_whole_cell(CELL_SYSTEM_V);
-    return NEXT(semget)(key, count, flags);
-}
+/* A call that finds the key taken has used the object too, since programs elect a rank in that way. */
+#define GET_BY_KEY(kind, function, ...) \
+    ({ \
+        need_whole_cell(CELL_SYSTEM_V); \
+        bool was_absent = key != IPC_PRIVATE && SYS(function, key, 0, 0) == -ENOENT; \
+        int result = NEXT(function)(key, __VA_ARGS__); \
+        bool is_taken = result < 0 && errno == EEXIST; \
+        if_own(result, kind, key, is_taken ? SYS(function, key, 0, 0) : result, was_absent); \
+    })
 
-EXPORT int msgget(key_t key, int flags) {
-    need_whole_cell(CELL_SYSTEM_V);
-    return NEXT(msgget)(key, flags);
-}
+EXPORT int shmget(key_t key, size_t size, int flags) { return GET_BY_KEY("shm", shmget, size, flags); }
+EXPORT int semget(key_t key, int count, int flags) { return GET_BY_KEY("sem", semget, count, flags); }
+EXPORT int msgget(key_t key, int flags) { return GET_BY_KEY("msg", msgget, flags); }

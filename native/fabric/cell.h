@@ -22,6 +22,8 @@ void seek_in_cell(const char *what, long first, long second);
 bool seek_unix_socket(const struct sockaddr *address, socklen_t bytes);
 __attribute__((weak, visibility("default"))) void files_seek_in_cell(const char *question);
 __attribute__((weak, visibility("default"))) void files_seek_socket(const struct sockaddr *address, socklen_t bytes);
+/* Returns 0, or an error if the object is another cell's or another job's. */
+__attribute__((weak, visibility("default"))) long files_report_system_v(const char *report);
 
 /* The image library calls this before it signals a process. */
 __attribute__((weak, visibility("default"))) void cell_before_signal(int pid);

@@ -104,7 +104,7 @@ __attribute__((noinline)) static int64_t send_with_path(struct call *call) {
     char text[2 * PATH_MAX + 2];
     long given = strnlen(call->path, PATH_MAX);
     int64_t kind = call->request.kind;
-    if (kind == LAY_OUT || kind == BIND_ABSTRACT || kind == SEEK_IN_CELL)
+    if (kind == LAY_OUT || kind == BIND_ABSTRACT || kind == SEEK_IN_CELL || kind == GOT_SYSTEM_V)
         return send_to_proxy(&call->request, call->path, given);
     int is_outside = call->request.kind == WRITE_OUTSIDE || call->request.kind >= IDENTIFY;
     int about_name = is_outside && call->request.detail == OUTSIDE_NAME; /* a link there is not followed */

@@ -66,7 +66,8 @@ enum {
     HOLD,
     LOOK_AT_HELD,
     SEEK_IN_CELL,
-    SEEK_SOCKET_FILE
+    SEEK_SOCKET_FILE,
+    GOT_SYSTEM_V
 };
 enum { OUTSIDE_CONTENT, OUTSIDE_NAME, OUTSIDE_PERHAPS, OUTSIDE_NAMELESS };
 /* `to` of a request about a path; `from` is then the rank. Earlier releases also send 3 to 5 for files. */

@@ -1,4 +1,4 @@
-/* Carries the questions of native/fabric/cell.c to pilot/files/outside/cell_search.py. */
+/* Carries the questions of native/fabric/cell.c to pilot/files/outside/. */
 #include "call.h"
 #include "mapping.h"
 #include <stddef.h>
@@ -36,4 +36,8 @@ EXPORT void files_seek_socket(const struct sockaddr *given, socklen_t given_byte
         for (size_t i = 0; i < bytes; i++) name[i] = name[i] ?: '@';
         seek(SEEK_IN_CELL, name);
     }
+}
+
+EXPORT long files_report_system_v(const char *report) {
+    return file_table ? run(&(struct call){0, {(long)report, GOT_SYSTEM_V}}, ask) : 0;
 }

@@ -99,3 +99,4 @@ class Since:
     LOCAL_IDS_BY_NODE = 8  # in a batch script, SLURM_LOCALID counts the tasks of the script's node, not of the cell
     CORES_OF_THE_ONE_NODE = 8  # a batch script that asks for no nodes has all its tasks' cores, as `nproc` counts them
     SOCKETS_SOUGHT_IN_CELL = 8  # a socket missed on the cell's other nodes, or a UDP server, makes cells whole
+    NAMES_OF_ONE_JOB = 8  # a job fails if it uses another's name in /dev/shm, or another cell's System V key

@@ -335,6 +335,7 @@ class Kind(enum.IntEnum):
     LOOK_AT_HELD = 33
     SEEK_IN_CELL = 34
     SEEK_SOCKET_FILE = 35
+    GOT_SYSTEM_V = 36
 
 
 class MountsHeader(ctypes.Structure):

@@ -25,9 +25,9 @@ from towline.pilot.contracts import NodeContext
 from towline.pilot.directories import MEMORY_PATH, account_directory, remove_tree, try_lock
 from towline.pilot.image.records import CannotRestore, NameInUse
 from towline.pilot.process.node_objects import NOTES, SHARED_MEMORY_DIR, NodeObjects
+from towline.pilot.process.other_jobs import BEGUN, JOB
 from towline.pilot.run_directory import RunPath
 
-_BEGUN = "begun"  # a link whose text is the epoch
 _MOST_TIDIED = 8
 _LOCK_TRIES, _LOCK_RETRY_S = 500, 0.002
 
@@ -59,6 +59,7 @@ class SharedMemoryNames:
             self._own = Path(tempfile.mkdtemp(prefix=f"{self._job}-", dir=self._all))
             self._lock = os.open(self._own, os.O_RDONLY)
             fcntl.flock(self._lock, fcntl.LOCK_EX)
+        (self._own / JOB).symlink_to(launch.incarnation.job)
         above_notes = context.run_dir if self._fence.is_up else RunPath(self._own)
         (above_notes / NOTES).mkdir(exist_ok=True)
         if not self._fence.is_up:
@@ -96,7 +97,7 @@ class SharedMemoryNames:
                     os.close(lock)
                     dead.add(directory)
                 objects = self._objects if directory == self._own else NodeObjects(RunPath(directory), self._fence)
-                for note, path in objects.made() if (directory / _BEGUN).is_symlink() else ():
+                for note, path in objects.made() if (directory / BEGUN).is_symlink() else ():
                     with contextlib.suppress(FileNotFoundError):
                         owner = _Owner(directory, lock is None, note, note.lstat().st_mtime_ns)
                         if path not in owners or owners[path].noted_ns < owner.noted_ns:
@@ -108,7 +109,7 @@ class SharedMemoryNames:
     def _is_predecessor(self, owner: _Owner) -> bool:
         with contextlib.suppress(FileNotFoundError):
             if owner.directory.name.startswith(self._job):
-                return not owner.is_alive or int(os.readlink(owner.directory / _BEGUN)) < self._launch.incarnation.epoch
+                return not owner.is_alive or int(os.readlink(owner.directory / BEGUN)) < self._launch.incarnation.epoch
         return False
 
     def _is_free(self, path: bytes, owner: _Owner | None) -> bool:
@@ -157,7 +158,7 @@ class SharedMemoryNames:
                 _name(file.draft, [self._on_node(path) for path in file.paths if path in wanted])
             for note, _ in self._objects.made():
                 note.touch()
-            (self._own / _BEGUN).symlink_to(str(self._launch.incarnation.epoch))
+            (self._own / BEGUN).symlink_to(str(self._launch.incarnation.epoch))
         self._has_begun = True
 
     def close(self) -> None:

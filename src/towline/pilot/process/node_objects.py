@@ -19,7 +19,7 @@ from towline.pilot.run_directory import RunPath
 
 SHARED_MEMORY_DIR = b"/dev/shm"
 NOTES = "objects"
-_SYSTEM_V = {b"msg": "message queue", b"sem": "semaphore set", b"shm": "shared memory segment"}
+SYSTEM_V = {b"msg": "message queue", b"sem": "semaphore set", b"shm": "shared memory segment"}
 _REMOVED_WHEN_DETACHED = 0o1000
 _SYS_MQ_OPEN, _GETPID = 240, 11
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -50,9 +50,9 @@ class NodeObjects:
         """Refuses the cut if the job has an object that cannot move. Returns each rank's files in /dev/shm."""
         made: dict[int, list[bytes]] = {}
         for note, kind, name in self._notes():
-            if kind in _SYSTEM_V and name in self._system_v_ids(kind):
+            if kind in SYSTEM_V and name in self._system_v_ids(kind):
                 raise WillStay(
-                    f"the job has a System V {_SYSTEM_V[kind]} (id {name.decode()}), which no checkpoint can hold."
+                    f"the job has a System V {SYSTEM_V[kind]} (id {name.decode()}), which no checkpoint can hold."
                     " Use pipes, files or MPI"
                 )
             if kind == b"mq" and self._queue_exists(name):
@@ -68,7 +68,7 @@ class NodeObjects:
 
     def note_used_by(self, pids: Container[int]) -> None:
         """Notes the System V objects whose last user the kernel gives as one of these, even by an inline call."""
-        for kind in _SYSTEM_V:
+        for kind in SYSTEM_V:
             for row in (row for row in self._system_v_rows(kind) if int(row[b"cuid"]) == os.getuid()):
                 if self._fence.is_up or _was_used_by(kind, row, pids):  # behind a fence all are the job's
                     (self._directory / os.fsdecode(b"%s-%s" % (kind, row[b"id"]))).touch()

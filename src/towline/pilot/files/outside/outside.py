@@ -13,6 +13,7 @@ from towline.pilot.files.outside.cell_search import CellSearch
 from towline.pilot.files.outside.own_disks import OwnDisks
 from towline.pilot.files.outside.questions import Questions
 from towline.pilot.files.outside.shared_memory import SharedMemory, is_always_allowed
+from towline.pilot.files.outside.system_v_keys import SystemVKeys
 from towline.protocol.jobs import WRITABLE_VARIABLE
 from towline.protocol.levels import Since
 from towline.protocol.software import CACHES_FOLDER, KNOWN_CACHE, LISTINGS, SPARE_SCRIPT, UNLISTED
@@ -50,6 +51,7 @@ class Outside:
         self.questions = Questions(exchange)
         self.memory = SharedMemory(context, self.questions, self.is_named)
         self.cell_search = CellSearch(context, root, self.questions)
+        self.system_v_keys = SystemVKeys(context)
         self.disks = OwnDisks(context, exchange)
         self._is_strict = context.launch.level >= Since.NO_DROPPED_WRITES
 

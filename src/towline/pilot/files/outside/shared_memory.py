@@ -11,6 +11,8 @@ two nodes that do so at once, at least one finds the other.
 No image holds a file that a step or a spawned process has left behind. So it is removed at once, and its name stays
 taken for the rest of the job, whether that moves or not.
 
+A name that another job on the node has made is that job's, and no person's input. A job that uses it fails.
+
 A job of an earlier release may already have a file of one name on each node. It fails only if a rank misses another
 node's file, and does not make its own within a minute.
 """
@@ -19,6 +21,7 @@ import asyncio
 import contextlib
 import os
 import re
+import time
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
 from pathlib import Path
@@ -30,6 +33,7 @@ from towline.pilot.files.outside.questions import Questions
 from towline.pilot.files.replica.changes import SoughtInMemory
 from towline.pilot.process import procfs
 from towline.pilot.process.node_objects import SHARED_MEMORY_DIR, NodeObjects, is_shared_memory
+from towline.pilot.process.other_jobs import Note, OtherJobs, job_in
 from towline.pilot.process.pids import rank_of
 from towline.protocol.levels import Since
 
@@ -39,6 +43,7 @@ _SEMAPHORE = b"sem."
 _PORT = re.compile(rb"@localhost:(\d+)")
 _BOUND_SOCKET = re.compile(rb"(?m)^(?:\S+ +){6}(\d+) @")
 PATIENCE_S = 60.0
+_MAKING_S, _LOOK_EVERY_S = 1.0, 0.01  # from a note to its file
 _MOST_NAMES = 10_000
 _NO_RANK = 1 << 32  # the owner of an abandoned name
 _ELSEWHERE = "elsewhere"  # in native/files/outside.c
@@ -68,19 +73,25 @@ def _two_ranks_use(path: bytes) -> str:
     )
 
 
+def _is_recent(note: Note) -> bool:
+    return abs(time.time() - note.noted_ns / 1e9) < _MAKING_S
+
+
 class SharedMemory:
     def __init__(self, context: NodeContext, questions: Questions, is_named: Callable[[bytes], bool]) -> None:
         """`is_named` tells the places in TOWLINE_WRITABLE, which are each node's own."""
         self._fail, self._questions, self._is_named = context.fail, questions, is_named
         self._cells, self._need_whole_cells = context.cells, context.need_whole_cells
-        self._launch, self._spec = context.launch, context.launch.spec
+        self._launch, self._spec, self._node = context.launch, context.launch.spec, context.node
         self._on_node, self._objects = context.fence.on_node, NodeObjects(context.run_dir, context.fence)
         self.is_strict = context.launch.level >= Since.OWNED_SHM_NAMES
         self._elsewhere = context.run_dir / _ELSEWHERE
         self._makers: dict[bytes, _Maker] = {}  # of the latest names. The notes of `NodeObjects` have all
         self.abandoned: set[bytes] = set()  # each cut saves them
         self._bound: dict[bytes, dict[int, int]] = {}  # abstract sockets and ports: each inode, and who bound it
-        self._listing = asyncio.Lock()
+        self._listing, self._has_listed = asyncio.Lock(), False
+        self._other_jobs = OtherJobs(context.run_dir, context.fence)
+        self._heeds_other_jobs = context.launch.level >= Since.NAMES_OF_ONE_JOB
         self._of_other_cells: dict[bytes, bytes] = {}  # in the newest listing: see divided_nodes.py
         self._missed: dict[bytes, asyncio.TimerHandle] = {}  # only in a job of an earlier release
 
@@ -123,6 +134,35 @@ class SharedMemory:
         else:
             self._fail(_two_ranks_use(path))
 
+    def _is_refused_as_another_jobs(self, path: bytes) -> bool:
+        """Fails the job if so. What a job that has died has left behind is removed."""
+        if not (self._heeds_other_jobs and self.may_be_owned(path) and os.path.lexists(self._on_node(path))):
+            return False
+        if not (note := self._other_jobs.newest_note(path)) or self._other_jobs.is_before_own(note, path):
+            return False
+        if not note.is_alive:
+            with contextlib.suppress(FileNotFoundError):
+                os.unlink(self._on_node(path))
+            return False
+        self._fail(
+            f"the program uses {readable(path)}, which {job_in(note.directory)} has made on the same node. Put the"
+            " job's id in the name, or keep the file in $TMPDIR."
+        )
+        return True
+
+    async def _is_made_first_by_another_job(self, path: bytes, rank: int) -> bool:
+        """For a name that has just been noted. Of two jobs that do so at once, the later waits for the other's file."""
+        note = self._other_jobs.newest_note(path) if self._heeds_other_jobs else None
+        if not (note and _is_recent(note) and self._other_jobs.is_before_own(note, path)):
+            return False
+        self._objects.forget(rank, path)
+        while _is_recent(note) and not os.path.lexists(self._on_node(path)):
+            await asyncio.sleep(_LOOK_EVERY_S)
+        if self._is_refused_as_another_jobs(path):
+            return True
+        self._objects.note_made(rank, path)
+        return False
+
     def _may_use(self, path: bytes, rank: int) -> bool:
         return self.owner_here(path) in self._cells.members(rank)
 
@@ -142,9 +182,11 @@ class SharedMemory:
         """A process is about to give the path to a call. `rank` is None for the first release's library."""
         if not self.may_be_owned(path):
             return
+        if not self._has_listed and self._is_refused_as_another_jobs(path):  # `ls -l /dev/shm` uses no file
+            return
         if self.owner_here(path) is not None:
             if self.is_strict:
-                self.on_opened(path, rank)
+                self._check_user(path, rank)
         elif (real := self._of_other_cells.get(path)) and (
             self.owner_here(real) is not None or await self._ask_others(real)
         ):
@@ -156,17 +198,23 @@ class SharedMemory:
                 self._missed[path] = asyncio.get_running_loop().call_later(PATIENCE_S, self._fail, _two_ranks_use(path))
 
     def on_opened(self, path: bytes, rank: int | None) -> None:
+        if not self._is_refused_as_another_jobs(path):
+            self._check_user(path, rank)
+
+    def _check_user(self, path: bytes, rank: int | None) -> None:
         is_checked = self.is_strict or not os.path.basename(path).startswith(_SEMAPHORE)
         if is_checked and rank is not None and self.owner_here(path) is not None and not self._may_use(path, rank):
             self._refuse(path, rank)
 
     async def may_change(self, path: bytes, rank: int, *, is_file: bool) -> bool:
         """Whether it is the rank's own file, or becomes that now. A link or a folder could not move with the rank."""
-        if not (is_file and self.may_be_owned(path)):
+        if not (is_file and self.may_be_owned(path)) or self._is_refused_as_another_jobs(path):
             return False
-        self.on_opened(path, rank)
+        self._check_user(path, rank)
         if not os.path.lexists(self._on_node(path)) and self.owner_here(path) is None:
             self._note(path, rank)
+            if await self._is_made_first_by_another_job(path, rank):
+                return False
             if missed := self._missed.pop(path, None):
                 missed.cancel()
             if (self.is_strict or os.path.basename(path).startswith(_SEMAPHORE)) and await self._ask_others(path):
@@ -212,10 +260,11 @@ class SharedMemory:
 
     async def on_listed(self) -> None:
         """Brings the stand-ins up to date, before a process reads the names in /dev/shm."""
+        self._has_listed = True
         async with self._listing:
             found = await self._ask_others(SHARED_MEMORY_DIR) | dict.fromkeys(self.abandoned, 0)
             here = {path: self._size_bytes(path) for path in self._taken_here()}
-            self._of_other_cells = names_of_other_cells(self._launch, self._exchange.node, taken := here | found)
+            self._of_other_cells = names_of_other_cells(self._launch, self._node, taken := here | found)
             found |= {path: taken[real] for path, real in self._of_other_cells.items() if path not in taken}
             sizes = {os.path.basename(path): found[path] for path in found if not os.path.lexists(self._on_node(path))}
             self._elsewhere.mkdir(exist_ok=True)

@@ -45,6 +45,7 @@ class OutsideRequests:
             Kind.BIND_ABSTRACT: self._bind_abstract,
             Kind.SEEK_IN_CELL: self._seek_in_cell,
             Kind.SEEK_SOCKET_FILE: self._seek_socket_file,
+            Kind.GOT_SYSTEM_V: self._got_system_v,
             Kind.KILLED: self._killed,
             Kind.LOOK_AT_REPLACED: self._look_at_replaced,
         }
@@ -75,6 +76,10 @@ class OutsideRequests:
     async def _seek_socket_file(self, request: Request) -> int:
         is_found = await self._outside.cell_search.on_socket_missed(_path_of(request), request.start)
         return -errno.EXDEV if is_found else int(self._header.epoch)
+
+    async def _got_system_v(self, request: Request) -> int:
+        is_allowed = self._outside.system_v_keys.may_use(request.real_path, request.start)
+        return int(self._header.epoch) if is_allowed else -errno.EACCES
 
     async def _remove_stand_in(self, _: Request) -> int:
         """Only a process of an earlier release asks. The file stays its maker's, as on a cluster."""
