@@ -16,4 +16,18 @@ If one has it, the incarnation ends and the process never sees the miss. If the 
 
 A call that has missed a Unix socket is made once more after the question, since the job may have been restored with whole cells in between.
 
-COSTS
+## Cost
+
+A miss in a cell that lies on several nodes now takes a round trip through all of the job's nodes. Four ranks of one cell on two nodes each made the call in a loop, three times under each version in turn.
+The machine was very busy, with a load of about 200 on 32 cores. The times are for one call, in microseconds.
+
+| Call | Calls | `27477069` | Now |
+|---|---|---|---|
+| `kill` of an ended child | 20 | 22, 11, 10 | 21,747, 25,861, 24,208 |
+| | 500 | 171, 62, 32 | 11,290, 11,370, 9,266 |
+| `connect` to no Unix socket | 20 | 106, 49, 27 | 18,221, 25,143, 18,028 |
+| | 500 | 327, 180, 94 | 5,496, 6,584, 4,422 |
+| `stat` of the rank's file in `/dev/shm`, which now looks at [other jobs' notes](bugs/member-reads-another-members-table-in-dev-shm.md) | 20 | 765, 875, 308 | 8,172, 9,255, 3,129 |
+| | 500 | 4,326, 947, 854 | 1,015, 2,510, 823 |
+
+A signal to a living process of the rank's own, and a connection that succeeds, ask nothing. A wide job whose ranks all miss at once was not measured.
