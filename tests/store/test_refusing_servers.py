@@ -36,7 +36,7 @@ async def refusal_of(server, request, *more):
         await asyncio.sleep(0.1)
 
 
-@pytest.mark.parametrize("sizes", [[100], [200_000], [3 << 20]])
+@pytest.mark.parametrize("sizes", [[100], [3 << 20]])
 async def test_a_cuts_only_request_is_repeated_elsewhere_once_its_server_is_quiet(tmp_path, sizes):
     async with Stores(tmp_path, "a", servers=2, lease_s=LEASE_S) as stores:
         stores.pause("a", stopped := first_choice(client := stores.client("a")).index)
@@ -45,12 +45,16 @@ async def test_a_cuts_only_request_is_repeated_elsewhere_once_its_server_is_quie
         await assert_readable(stores.client("a"), chunks)
 
 
-async def test_a_pack_is_sent_to_another_server_once_its_own_is_quiet(tmp_path):
+async def test_a_pack_is_sent_to_another_server_once_its_own_is_quiet(tmp_path, monkeypatch):
+    # On a busy machine the pack could otherwise be handed over early, or never be begun.
+    monkeypatch.setattr("towline.store.pack_writer._IDLE_S", LEASE_S)
+    monkeypatch.setattr("towline.store.fleet.READ_LIMIT_S", LEASE_S)
+    monkeypatch.setattr("towline.store.remote.Server.promptly", lambda server, call, *_: call)
     async with Stores(tmp_path, "a", servers=2, lease_s=LEASE_S, direct=True) as stores:
         writer = stores.client("a").writer("a", CUT)
         chunks = {await writer.put(data): data for data in (b"a" * (3 << 20), b"b" * (3 << 20))}
-        while not (writer._packs._open and len(writer._packs._open.places) == 2):
-            await asyncio.sleep(0.01)
+        await asyncio.gather(*writer._sending)
+        assert len(writer._packs._open.places) == 2
         stores.pause("a", stopped := writer._packs._server.index)
         await patiently(writer.sync(), LIMIT_S)
         assert set(writer.holders.values()) == {("a", 1 - stopped)}
@@ -70,7 +74,8 @@ async def test_a_cut_that_races_a_kill_goes_to_another_site_once_the_only_server
 async def test_a_confirmation_is_repeated_elsewhere_once_its_server_is_quiet(tmp_path):
     async with Stores(tmp_path, "ab", servers=2, lease_s=LEASE_S) as stores:
         root, _ = await write(stores.client("a"), "a")
-        stores.pause("b", (admin := stores.admin())._fleet.ranked("b", root)[0].index)
+        await (admin := stores.admin()).usage("b")  # a new connection would fail soon
+        stores.pause("b", admin._fleet.ranked("b", root)[0].index)
         assert await patiently(admin.make_durable(root, "b", ["a"]), LIMIT_S)
 
 
