@@ -137,6 +137,16 @@ def test_a_storm_of_small_cuts_fills_the_cards_though_the_calls_around_each_fetc
     assert sites.run() < 1.3 * cuts * chunks * MAX_CHUNK_BYTES / (2 * 110e6)
 
 
+def test_fetches_grow_even_if_the_first_ones_are_nearly_all_calls(monkeypatch):
+    sites = Sites(monkeypatch, 2, 2)
+    sites.calls_s = 0.8
+    for host in itertools.chain(*sites.hosts.values()):
+        host.bytes_s = 110e6
+    for _ in range(20):
+        sites.want(40)
+    assert sites.run() < 2 * 20 * 40 * MAX_CHUNK_BYTES / (2 * 110e6)
+
+
 def test_a_source_keeps_to_few_targets(sites):
     sites.want(400)
     sites.run()

@@ -19,7 +19,7 @@ _FILLING_PLACES, _LONGEST_QUEUE_S = 5, 1.25
 _QUEUED_S, _QUEUED_ROUND_TRIPS = 0.3, 2
 _STREAM_BYTES_S, _STREAM_WINDOW_BYTES = 80e6, 2 << 20  # what one stream is trusted to carry, and to have in flight
 _RATE_MEMORY_S = 1.5
-_MOST_STRETCH = 4
+_MOST_STRETCH = 6
 
 
 class Route(NamedTuple):
@@ -87,6 +87,6 @@ class Load(Rate):
         can take its whole time, and the rate that it then shows would keep the next as short.
         """
         fitting = max(each._window_bytes / each.places for each in (self, other))
-        stretch = min(max(backlog_bytes / max(3 * self._window_bytes, 1), 1), _MOST_STRETCH)
+        stretch = min(max(backlog_bytes / max(self._window_bytes, 1), 1), _MOST_STRETCH)
         size_bytes = stretch * min(fitting, self._window_bytes / 2, other._window_bytes / 2)
         return int(min(max(size_bytes, MAX_CHUNK_BYTES), _MOST_BYTES))
