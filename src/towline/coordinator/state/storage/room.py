@@ -2,6 +2,8 @@
 
 A cut is ordered only if all of it fits beside the cuts and copies under way, or many half-written ones would block
 each other. Its size is only a guess, so one that seems not to fit is still tried once nothing more can be freed.
+Before a job's first cut there is only its resident memory to go by, which may be many times too much. That makes the
+cut wait for others that are under way, but frees nothing and alarms nobody until the cut has been tried.
 
 Room is made a step at a time, and each step is judged by what the stores report after the next collection. So bytes
 that another root shares are never counted as freed. In order:
@@ -68,6 +70,11 @@ def _shown(size_bytes: int) -> str:
     return f"{size_bytes / 1e9:,.1f} GB" if size_bytes >= 1e9 else f"{size_bytes / 1e6:,.0f} MB"
 
 
+def _is_weighed(job: Job) -> bool:
+    """Whether a cut of it has been stored, or has found no room."""
+    return bool(job.candidates or job.state_bytes or (job.incarnation and job.incarnation.lacked_bytes is not None))
+
+
 class Room:
     def __init__(self, context: Context, replication: Replication, retention: Retention, lifecycle: Lifecycle) -> None:
         self._retention = retention
@@ -93,7 +100,9 @@ class Room:
         short = [site for site, size in needs.items() if size > self._spare_bytes(site, job.id, is_urgent)]
         if short and not self._may_try(job, short, is_urgent):
             since_s = self._refused[job.id].since_s if job.id in self._refused else context.now_s
-            self._refused[job.id] = _Refusal(job.epoch, needs, is_urgent, since_s, context.now_s)
+            self._refused[job.id] = _Refusal(
+                job.epoch, needs if _is_weighed(job) else {}, is_urgent, since_s, context.now_s
+            )
             context.tell(events.CutFailed(job=job.id, no_room=True, request=order.request))
             return False
         if short:
@@ -129,7 +138,8 @@ class Room:
         has_just_failed = epoch == job.epoch and incarnation.stored_cut < number and tried_at_s > long_ago_s
         has_waited = job.id in self._refused and self._refused[job.id].since_s < long_ago_s
         is_its_turn = not rivals or (has_waited and all(at_s < long_ago_s for _, at_s in self._tried.values()))
-        return all(self._sites[site].is_exhausted for site in short) and is_its_turn and not has_just_failed
+        is_exhausted = all(self._sites[site].is_exhausted for site in short)
+        return (is_exhausted or not _is_weighed(job)) and is_its_turn and not has_just_failed
 
     def _is_parked_for(self, cut: _Cut) -> bool:
         active = self._lifecycle.incarnations.active.get(cut[0])
@@ -190,7 +200,8 @@ class Room:
             if job.candidates and job.candidates[-1].written_bytes is not None:
                 earlier_bytes = int(_MEMORY_OF_SIZES * self._changed_bytes.get(name, self._size_bytes(job)))
                 self._changed_bytes[name] = max(job.candidates[-1].written_bytes, earlier_bytes)
-        in_doubt = {} if self._has_room_for_any(site, running.values()) else running
+        weighed = {name: job for name, job in running.items() if _is_weighed(job)}
+        in_doubt = {} if self._has_room_for_any(site, weighed.values()) else weighed
         next_needs = {name: self._next_needs(job) for name, job in in_doubt.items()}
         self._sites[site].reserved = {cut: size_bytes for where, cut, size_bytes in self._under_way() if where == site}
         self._replication.storage[site].freeable_bytes = sum(map(self._size_bytes, self._with_spare_checkpoint(site)))
@@ -216,7 +227,7 @@ class Room:
 
     def _next_needs(self, job: Job) -> dict[str, int]:
         """The job's next cut probably goes to the same sites as its last."""
-        if job.id in self._refused:
+        if job.id in self._refused and self._refused[job.id].needs:
             return self._refused[job.id].needs
         holders = self._replication.holders(job.kept[-1].root) if job.kept else []
         own = [site for site in self._lifecycle.incarnations.active[job.id].sites if site in self._sites]
@@ -228,7 +239,8 @@ class Room:
         storage, reserved = self._replication.storage[site], self._sites[site].reserved
         if not storage.reachable or not storage.usage.servers_up or storage.usage.failing:
             return 0
-        wanted = Counter[JobId]()
+        jobs, wanted = self._context.tables.jobs, Counter[JobId]()
+        reserved = {cut: size_bytes for cut, size_bytes in reserved.items() if _is_weighed(jobs[cut[0]])}
         for (name, _, _), size_bytes in reserved.items():
             wanted[name] += size_bytes
         wanted |= {name: refusal.needs.get(site, 0) for name, refusal in self._refused.items()}
