@@ -54,7 +54,8 @@ def at(state: State, site: Site) -> list[str]:
         is_stated = any(link.stated_bytes_s for link in site.links.values())
         bytes_s = min(costs.outflow_bytes_s(site), _recent_outflow_bytes_s(site))
         shown = _known_rate(bytes_s, site.outflow, is_stated=is_stated)
-        remedy = "a faster link or longer wall limits would help"
+        is_measured = site.last_copies or is_stated  # until then, storage may be the limit as well
+        remedy = f"{'a faster link or ' * bool(is_measured)}longer wall limits would help"
         if slow := _slow_storage_for(site):
             remedy = f"the storage of {' and '.join(each.name for each in slow)} is the limit"
         found.append(
