@@ -52,4 +52,4 @@ Simulated, an eighth of the main job took 552 s against 557, and a fifth 549 aga
 - A job whose write takes over a minute takes no first cut before a wall limit. Its copy would take far longer than any lead, and the last cut's would queue behind it. Its last cut has twice its write and 3 minutes.
 - A job that reaches a boundary between its steps in time takes no first cut, since an image would make it miss that boundary.
 - The head start of a small move (`head_start_s`) stays. It is a cut ahead of the last too, but it is for jobs that have slots, which take no first cut. What a small move would lose without it was not measured.
-- A vanished host is noticed by the leader's probe, so within `probe_gap_s` and `silence_s`. One that dies in a pilot's last 15 s therefore costs the lead.
+- The lead watches the holders of a parked cut, and tells of a quiet one within seconds. A swamped host looks quiet too, so that word is taken only once for a move. A first cut and a second try rely on the leader's probe, which takes up to 15 s.

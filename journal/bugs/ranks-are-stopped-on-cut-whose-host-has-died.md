@@ -4,7 +4,7 @@
 
 **Cause.** Nobody recorded which servers had taken a cut, and the ranks were stopped as soon as it was stored.
 
-**Fix.** A stored cut names its servers. While the ranks live, the coordinator asks for the cut again as soon as a probe misses one of them, even if the copy is still waiting for its turn. The ranks stay parked through each try.
+**Fix.** A stored cut names its servers. While the ranks live, the coordinator asks for the cut again as soon as the lead finds one of them hung or quiet, or a probe misses it, even if the copy is still waiting for its turn. The ranks stay parked through each try.
 A server that was absent before the cut was taken does not count, or one that only the leader cannot reach would have the job cut for ever.
 
 Having each node probe its servers before it reports was rejected. A vanished host costs that the whole margin, and it fails a cut whose host only reboots.

@@ -7,6 +7,7 @@ import pytest
 
 from tests.coordinator.test_unasked_cuts import steps_lost
 from tests.support.scene import Scene
+from towline.pilot.lead.checkpoints import Checkpoints
 from towline.protocol.deployment import Timing
 from towline.scheduler import costs, jobs
 from towline.scheduler.transfers import departures
@@ -71,9 +72,11 @@ def copies(monkeypatch):
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3])
-@pytest.mark.parametrize("for_s", [20, 10**6])
-def test_a_host_that_dies_while_the_ranks_live_costs_no_work(copies, seed, for_s):
-    scene = Scene(seed=seed)
+@pytest.mark.parametrize(("for_s", "seen_by"), [(30, "lead"), (10**6, "lead"), (10**6, "leader")])
+def test_a_host_that_dies_while_the_ranks_live_costs_no_work(copies, seed, for_s, seen_by, monkeypatch):
+    if seen_by == "leader":
+        monkeypatch.setattr(Checkpoints, "_watch_holders", lambda *_: asyncio.Event().wait())
+    scene = Scene(seed=seed, timing=Timing())
     job = scene.submit(ranks=4, steps=500, checkpoint_every_s=1000)
     scene.until(lambda: scene.gangs and scene.gangs[0].steps >= 60)
     queue, copies.are_queued = scene.queues[scene.site_of(job)], True
@@ -81,7 +84,7 @@ def test_a_host_that_dies_while_the_ranks_live_costs_no_work(copies, seed, for_s
     scene.until(lambda: scene.record(job).candidates and scene.record(job).incarnation.stay_parked)
     steps, lost = scene.gangs[0].steps, scene.record(job).candidates[-1].cut
     lose_a_holder(scene, job, for_s)
-    scene.until(lambda: scene.record(job).candidates[-1].cut > lost, limit_s=scene.deployment.timing.lease_s + 2)
+    scene.until(lambda: scene.record(job).candidates[-1].cut > lost, limit_s=8 if seen_by == "lead" else 22)
     assert scene.record(job).is_live and scene.gangs[0].steps == steps, "they have stayed parked"
     copies.are_queued, began_s = False, scene.kernel.now_s
     assert steps_lost(scene, job) == 0 and scene.kernel.now_s < began_s + 2 * scene.deployment.timing.lease_s
@@ -131,8 +134,8 @@ def test_a_stopped_job_waits_for_a_stuck_cut_as_long_as_its_work_took_and_at_lea
 
 
 def test_another_job_has_its_slots_meanwhile(copies):
-    scene, job = stopped_with_a_lost_holder(copies, 150)
-    scene.wait(60)
+    scene, job = stopped_with_a_lost_holder(copies, 250)
+    scene.wait(100)  # an audit frees them once, soon after the host's death
     other = scene.submit(ranks=4, steps=10, checkpoint_every_s=10**4)
     scene.until(lambda: scene.record(other).outcome, limit_s=60, step_s=0.5)
     assert scene.record(job).epoch == 1

@@ -96,9 +96,11 @@ def test_the_first_cut_waits_for_no_queue_at_the_storage():
     assert [cut.stay_parked for cut in only(CutJob, orders) if cut.job == "1"] == [False]
 
 
-def test_a_periodic_cut_under_way_is_hurried_and_copied_when_a_notice_comes():
-    member = Member(checkpoint_every_s=100)
+@pytest.mark.parametrize("every_s", [100, None])
+def test_a_periodic_cut_under_way_is_hurried_and_copied_when_a_notice_comes(every_s):
+    member = Member(checkpoint_every_s=every_s)
     periodic = member.next_cut()
+    assert bool(periodic.copy_to) == bool(every_s)
     member.wait(1, refuse)
     assert [order.urgency for order in only(Reorder, member.tell(member.notice()))] == [Urgency.RESCUE]
     assert [copy.urgency for copy in only(CopyCut, member.store(periodic, 35))] == [Urgency.MOVE]

@@ -278,6 +278,7 @@ class CutStored(Message):
     # The site and index of each store server that holds a part of the cut, also one that an earlier cut of this
     # incarnation wrote. What it names of the job's inputs or of the restored checkpoint has counted, and is left out.
     holders: list[tuple[str, int]] = []
+    troubled_holder: str = ""  # the report is repeated with this, if one is hung or quiet while the ranks are parked
 
 
 class CutFailed(Message):

@@ -181,7 +181,7 @@ class Placement:
             return False
         if stuck_cuts.is_waiting(self._state, job) or is_slow_to_leave(self._state, job):
             return False
-        is_queueing = held and held.is_worth_waiting and job.phase != "running"
+        is_queueing = held and held.is_worth_waiting and (job.phase != "running" or job in self._state.parked)
         if held and is_queueing and (self._state.has_backlog or not held.sites[0].open or self._is_far_back(job)):
             outage_s = max((now_s - site.gave_cuts_until_s for site in held.sites if not site.gives_cuts), default=0.0)
             waited_s = max(outage_s, now_s - job.wait.since_s - 4 * queue.turn_s(job))

@@ -43,7 +43,8 @@ class _Progress:
     place: Place | None = None  # of its copy, if the scheduler has given it one
     copying: Copying | None = None
     is_told_stuck: bool = False
-    holders: list[tuple[str, int]] = field(default_factory=list)  # as in `CutStored`
+    holders: list[tuple[str, int]] = field(default_factory=list)  # this and the next are as in `CutStored`
+    troubled_holder: str = ""
 
 
 @dataclass(frozen=True)
@@ -150,7 +151,11 @@ class Checkpoints:
             self._stop_if_pilot_ends(job, report)
             self._adopt(job, report.cut, report.sites)
         unawaited = [each.cut for each in job.candidates if not each.copy_to or self._progress_of(job, each).overdue]
-        if not context.apply(job, events.CutStored(report, unawaited, context.deployment.copies == 1)):
+        is_news = context.apply(job, events.CutStored(report, unawaited, context.deployment.copies == 1))
+        for candidate in [each for each in job.candidates if each.cut == report.cut and report.troubled_holder]:
+            self._progress_of(job, candidate).troubled_holder = report.troubled_holder
+            context.touch(job.id)
+        if not is_news:
             return
         if active := self._incarnations.active.get(job.id):
             active.cut_problem = None
@@ -313,13 +318,14 @@ class Checkpoints:
 
     def _why_to_cut_again(self, job: Job, candidate: Candidate, copying: Copying) -> str | None:
         """A holder that was absent before the cut was taken may only be out of this leader's reach."""
-        replication, now_s = self._replication, self._context.now_s
-        taken_s = now_s - (self._context.unix_s - candidate.taken_at)
-        for site, index in self._progress_of(job, candidate).holders:
+        replication, progress = self._replication, self._progress_of(job, candidate)
+        taken_s, missed = self._context.now_s - (self._context.unix_s - candidate.taken_at), progress.troubled_holder
+        for site, index in progress.holders:
             storage = replication.storage.get(site)
-            has_left = storage and storage.server_left_s > taken_s and index not in storage.usage.disks
-            if has_left and not replication.is_whole_in_reach(copying):
-                return f"store {index} at {site}, which holds a part of it, is out of reach"
+            if storage and storage.server_left_s > taken_s and index not in storage.usage.disks:
+                missed = f"store {index} at {site}"
+        if missed and set(copying.done) <= set(candidate.sources):
+            return f"{missed} has a part of it, and does not answer"
         return str(copying.trouble) if not candidate.whole and self._lacks_a_server(copying) else None
 
     def _lacks_a_server(self, copying: Copying) -> bool:

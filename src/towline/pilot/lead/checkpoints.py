@@ -4,11 +4,12 @@ import asyncio
 import contextlib
 import math
 from collections.abc import Callable
+from typing import NoReturn
 
 from msgspec.structs import replace
 
 from towline.host.clock import now_s
-from towline.host.tasks import Wakeup, cancel_all
+from towline.host.tasks import Wakeup, cancel_all, first_of
 from towline.pilot.contracts import CannotCut
 from towline.pilot.lead.cutter import Capture, Cutter
 from towline.pilot.lead.user_events import UserEvents
@@ -259,11 +260,22 @@ class Checkpoints:
                 self._cutter.start_afresh()
             return self._refuse(order, error)
         if order.stay_parked:
-            await self._changes.until(lambda: self._unparked >= order.cut or self._waiting())
+            await first_of(
+                self._changes.until(lambda: self._unparked >= order.cut or self._waiting()),
+                lambda: self._watch_holders(order, stored),
+            )
             if self._is_taken_again(order):
                 return None  # the next capture ends this one
             await self._events.deliver(stored.root)
         await self._cutter.end()
+
+    async def _watch_holders(self, order: TakeCut, stored: CutStored) -> NoReturn:
+        """For a move. The coordinator's own probe may take longer to miss a server than the pilot has left."""
+        if order.copy_to and not (order.whole or stored.unasked):
+            server = await self._cutter.until_one_in_trouble(stored.holders)
+            self._reply(replace(stored, troubled_holder=server))
+        await asyncio.Event().wait()
+        raise AssertionError
 
     def _is_taken_again(self, order: TakeCut) -> bool:
         """Whether the next order is for the ranks as they stand, which should change as few chunks as they can."""

@@ -330,6 +330,9 @@ class Cutter:
                 raise
             raise _Gap(str(error)) from None
 
+    async def until_one_in_trouble(self, holders: Sequence[ServerId]) -> str:
+        return await self._store.until_one_in_trouble(holders)
+
     async def end(self, *, has_failed: bool = False) -> int:
         """For a cut that has failed, returns the bytes that the nodes have tried to write. A chunk counts once."""
         request = gang.EndCut(attempt=self._attempt, has_failed=has_failed)

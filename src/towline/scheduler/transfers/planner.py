@@ -149,6 +149,7 @@ class Transfers:
                 job.progress.base_s -= event.pause_s
             state.set_pace(job)
             self.writes.schedule(job)
+            self.copies.for_first_cut(job)
             self.copies.offer(job)
 
     def found(self, job: Job, event: events.CutFound) -> None:
