@@ -32,12 +32,40 @@ Real processes on one busy machine, one run each, with `lease_s` 4. Four members
 
 | A store host dies | Before | Now |
 |---|---|---|
-| 3.5 s after the notice, with slots elsewhere | The worst stood still for 87 s and redid 60. | It stood still for 31 s, and none redid work. |
+| 3.5 s after the notice, with slots elsewhere | The worst stood still for 87 s and redid 60. | It stood still for 31 s, and none redid work. With the default lease it was 34 s. |
 | 4 s before the kill, with nowhere to go | The worst lost 104 s of work. | Just after the kill, no checkpoint was over 30 s old. |
 
 ## What it costs with no fault
 
-Simulated, an eighth of the main job took 552 s against 557, and a fifth 549 against 547, as the means of ten seeds.
+Simulated with `benchmarks.timetable`, as the mean of ten seeds and the worst:
+
+| | Before | Now |
+|---|---|---|
+| An eighth of the main job | 557 s; 571 | 552 s; 569 |
+| The same, with hosts at 0.7 | 570 s; 617 | 561 s; 583 |
+| A fifth | 547 s; 567 | 549 s; 570 |
+
+The traces, as the makespans of seeds 1 and 2 in hours, and the mean goodput. Two seeds of one build differ by up to 12%, so only `modest_io` shows a clear change.
+
+| Trace | Before | Now | Goodput |
+|---|---|---|---|
+| `storm` | 9.29, 9.26 | 9.30, 9.27 | 0.969 to 0.968 |
+| `ensemble` | 32.24, 32.16 | 32.35, 32.30 | 0.979 to 0.978 |
+| `modest_io` | 38.41, 38.06 | 39.81, 39.87 | 0.879 to 0.842 |
+| `heavy` | 161.3, 164.2 | 161.7, 158.3 | 0.758 to 0.767 |
+| `heavy_legs` | 136.9, 134.8 | 136.8, 136.9 | 0.913 to 0.911 |
+| `login_node` | 72.7, 64.1 | 65.9, 69.6 | 0.641 to 0.650 |
+| `short_pool` | 150.0, 152.2 | 147.5, 149.6 | 0.797 to 0.812 |
+| `cycles` | 85.7, 88.2 | 85.9, 87.8 | 0.888 to 0.868 |
+
+So **slow storage and links pay about 4%.** `modest_io` takes a ninth more cuts, and its parked ranks hold their pilots while copies queue. How much each of those costs was not measured. `ensemble` sends 8% more between sites.
+
+With real processes, a job that moved on a notice stood still for so many seconds. The runs alternated, on a machine with a load of 50 to 200, and the new build had that day's other fixes too.
+
+| Each rank's state | 27477069 | Now |
+|---|---|---|
+| 4 MB | 1.17, 1.22, 1.30 | 1.20, 1.13, 1.39 |
+| 200 MB | 2.31, 2.45, 2.98 | 2.56, 2.39, 3.51 |
 
 ## What was tried on the way
 

@@ -139,3 +139,21 @@ def test_another_job_has_its_slots_meanwhile(copies):
     other = scene.submit(ranks=4, steps=10, checkpoint_every_s=10**4)
     scene.until(lambda: scene.record(other).outcome, limit_s=60, step_s=0.5)
     assert scene.record(job).epoch == 1
+
+
+@pytest.mark.parametrize("seen_by", ["lead", "leader"])
+def test_parked_ranks_are_cut_again_if_a_holder_answers_but_its_disk_hangs(copies, seen_by, monkeypatch):
+    if seen_by == "leader":
+        monkeypatch.setattr(Checkpoints, "_watch_holders", lambda *_: asyncio.Event().wait())
+    scene = Scene(timing=Timing())
+    job = scene.submit(ranks=4, steps=500, checkpoint_every_s=1000)
+    scene.until(lambda: scene.gangs and scene.gangs[0].steps >= 60)
+    queue, copies.are_queued = scene.queues[site := scene.site_of(job)], True
+    queue.preempt(queue.running[0], "preempted", 60.0)
+    scene.until(lambda: scene.record(job).candidates and scene.record(job).incarnation.stay_parked)
+    stored = scene.record(job).candidates[-1]
+    holder = next(each for each in scene.stores.servers[site] if stored.root in each.disk.chunks)
+    monkeypatch.setattr(scene.faults, "_server", lambda _: holder)
+    scene.faults.strike("store_hung", site, 1000)
+    scene.until(lambda: scene.record(job).candidates[-1].cut > stored.cut, limit_s=30)
+    assert scene.record(job).is_live

@@ -110,6 +110,7 @@ class Usage(Record):
     halts: list[str] = []  # the ids of those for which servers are set aside. Such a server counts as down
     disks: dict[int, DiskAge] = {}  # by server
     slow: list[str] = []  # for a person: the servers that work avoids
+    hung: list[int] = []  # the servers that answer, but whose storage does not
     unreadable: bool = False  # some of its chunks cannot be read
     failing: bool = False  # it is `full` because of an error, which freeing room would not mend
     # How long ago new data was stored, if within a lease: by the root being copied, or by the name of the hold.

@@ -305,6 +305,7 @@ async def site_usage(fleet: Fleet, site: str, request: GetUsage | None = None) -
             for server in answers
             if (fleet.is_slow(server) or server.lag_s > _SHOWN_LAG_S) and not server.is_hung()
         ],
+        hung=[server.index for server in answers if server.is_hung()],
         unreadable=any(part.unreadable for part in parts),
         failing=all(part.failing for part in parts),
         disks={index: age for part in parts for index, age in part.disks.items()},

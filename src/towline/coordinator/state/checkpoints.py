@@ -321,11 +321,12 @@ class Checkpoints:
         replication, progress = self._replication, self._progress_of(job, candidate)
         taken_s, missed = self._context.now_s - (self._context.unix_s - candidate.taken_at), progress.troubled_holder
         for site, index in progress.holders:
-            storage = replication.storage.get(site)
-            if storage and storage.server_left_s > taken_s and index not in storage.usage.disks:
-                missed = f"store {index} at {site}"
+            if storage := replication.storage.get(site):
+                has_left = storage.server_left_s > taken_s and index not in storage.usage.disks
+                has_hung = storage.hung_since_s.get(index, -inf) > taken_s and candidate.urgency <= Urgency.MOVE
+                missed = f"store {index} at {site}" if has_left or has_hung else missed
         if missed and set(copying.done) <= set(candidate.sources):
-            return f"{missed} has a part of it, and does not answer"
+            return f"{missed} has a part of it, and is hung or does not answer"
         return str(copying.trouble) if not candidate.whole and self._lacks_a_server(copying) else None
 
     def _lacks_a_server(self, copying: Copying) -> bool:

@@ -42,6 +42,7 @@ class Storage:
     arrived: set[Digest] = field(default_factory=set)  # found whole here since the last collection began
     measured_since_s: float = float("-inf")  # `usage` shows the effect of a collection that began then
     server_left_s: float = float("-inf")  # when a probe last missed a server that the probe before had found
+    hung_since_s: dict[int, float] = field(default_factory=dict)  # the servers that it found hung
     whole_in_reach: set[Digest] = field(default_factory=set)  # while a server is away: roots found whole without it
     is_unverifiable: bool = False  # its collections have failed for so long that its copies are made again elsewhere
     repair_room: RepairRoom = field(default_factory=RepairRoom)

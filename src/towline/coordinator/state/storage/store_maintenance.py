@@ -83,6 +83,7 @@ class StoreMaintenance:
         if isinstance(result, Usage) and result.servers_up:
             storage.usage, storage.down_since_s, storage.measured_since_s = result, None, chores.probing_after_s
             storage.repair_room.probed()
+            storage.hung_since_s = {index: storage.hung_since_s.get(index, context.now_s) for index in result.hung}
             if before.disks.keys() - result.disks.keys() or result.servers_up < before.servers_up:
                 storage.server_left_s, storage.whole_in_reach = context.now_s, set()
             storage.up_since_s = storage.up_since_s if was_reachable else context.now_s
