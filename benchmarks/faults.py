@@ -6,8 +6,10 @@ import shutil
 from collections import Counter, defaultdict
 from pathlib import Path
 
-from tests.promises import campaign, crowded
+from tests.promises import campaign, crowded, one_fault_seeds
 from tests.promises.checker import judge
+from tests.promises.one_fault_draw import draw
+from tests.promises.one_fault_rules import breaches as broken_rules
 from tests.promises.record import Record
 
 _PLAYS = {
@@ -50,6 +52,26 @@ def print_outages(record):
     print(f"the job of 7 ranks had {len(record.notes('job').processes)} processes")
 
 
+def one_fault(directory, seeds, at_once, is_calm):
+    """Prints each seed's worst member under each rule, as its cost and what is allowed, and then the worst seeds."""
+    play, excesses_s, counts = one_fault_seeds.run_calm_seed if is_calm else one_fault_seeds.run_seed, {}, Counter()
+    with concurrent.futures.ProcessPoolExecutor(at_once, max_tasks_per_child=1) as pool:
+        labs = {pool.submit(play, directory, seed): seed for seed in seeds}
+        for lab in concurrent.futures.as_completed(labs):
+            storm, fault = draw(seed := labs[lab])
+            print(f"seed {seed}: {storm}; {'no fault' if is_calm else fault}")
+            if error := lab.exception():
+                print(f"  BREACH: it could not be played: {error!r}", flush=True)
+                counts.update(breaches=1)
+                continue
+            broken, excesses_s[seed] = broken_rules(lab.result()), max(each.excess_s for each in lab.result())
+            print(f"  {'BREACH' if broken else 'ok'}: {'; '.join(map(str, lab.result()))}", flush=True)
+            counts.update(seeds=1, breaches=len(broken))
+    worst = sorted(excesses_s, key=excesses_s.get, reverse=True)[:20]
+    print("the greatest excess, by seed:", ", ".join(f"{seed}: {excesses_s[seed]:+.0f} s" for seed in worst))
+    return [counts]
+
+
 def report(counts):
     total = sum(counts, Counter())
     for name, count in sorted({"breaches": 0, **total}.items()):
@@ -59,7 +81,7 @@ def report(counts):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("what", choices=[*_PLAYS, "storm", "failover", "judge"])
+    parser.add_argument("what", choices=[*_PLAYS, "storm", "one-fault", "failover", "judge"])
     parser.add_argument("directory", type=Path, help="for the records and logs")
     parser.add_argument("--seed", type=int, default=1, help="the first lab's")
     parser.add_argument("--labs", type=int, default=10)
@@ -67,19 +89,22 @@ def main():
     parser.add_argument("--faults", type=int, default=100, help="in each lab")
     parser.add_argument("--foreseen", action="store_true", help="the storm's limits are known ahead")
     parser.add_argument("--spanning", action="store_true", help="the job that suffers failovers spans sites")
+    parser.add_argument("--calm", action="store_true", help="leave the fault of `one-fault` out")
     options = parser.parse_args()
+    seeds = range(options.seed, options.seed + options.labs)
     directory = options.directory.resolve()
     if options.what == "judge":
         counts = [verdict(Record(path.parent)) for path in sorted(directory.glob("**/record.jsonl"))]
     elif options.what == "storm":
         counts = [verdict(campaign.storm(directory, options.seed, options.foreseen))]
+    elif options.what == "one-fault":
+        counts = one_fault(directory, seeds, options.at_once, options.calm)
     elif options.what == "failover":
         record = campaign.lose_each_daemon(directory, options.spanning, rounds=3)
         print_outages(record)
         counts = [verdict(record)]
     else:
         with concurrent.futures.ProcessPoolExecutor(options.at_once, max_tasks_per_child=1) as pool:
-            seeds = range(options.seed, options.seed + options.labs)
             labs = [pool.submit(one_lab, _PLAYS[options.what], directory, seed, options.faults) for seed in seeds]
             counts = [lab.result() for lab in labs]
     return report(counts)

@@ -1,0 +1,126 @@
+"""What a seed stands for in the campaign `one-fault`: a storm of announced ends, and one ordinary fault in it.
+
+The storm is one that Towline claims to bear: even without one host, a site can copy all its cuts within the lead.
+"""
+
+import math
+import random
+from dataclasses import dataclass
+
+HOME, OTHER_SITES = "marlin", ("kestrel", "pool")
+WALL_LEAD_S = 40.0  # 30 s before the last cut, which begins 10 s before the limit
+LATE_SLOTS_S = 15.0  # after the storm's end
+EARLIER_KILL_S = 10.0  # from its SIGTERM
+
+_OF_HOSTS = ("kill", "lose_host", "freeze")
+_OF_STORES = (*_OF_HOSTS, "lose_host", "disk_hung", "reads_hung", "route_lost")
+# Each victim's weight and faults. A loss that ends is a reboot. A site's first server deals its copies.
+_VICTIMS = {
+    "home store": (6, _OF_STORES),
+    "far store": (2, _OF_STORES),
+    "dealer": (3, _OF_STORES),
+    "gateway": (2, _OF_HOSTS),
+    "leader": (2, ("coordinator_crash",)),
+    "agent": (2, _OF_HOSTS),
+    "node": (1, ("kill_pilot", "crash_pilot", "freeze_pilots")),
+    "site": (1, ("site_cut_off",)),
+    "deadline": (1, ("expire_pilot",)),
+}
+
+
+@dataclass(frozen=True)
+class Fault:
+    victim: str
+    kind: str
+    site: str
+    index: int  # of the daemon at its site, or of the member whose pilot is struck
+    after_s: float  # the storm's beginning
+    lasts_s: float
+
+    def __str__(self):
+        lasts = f"for {self.lasts_s:.0f} s" if self.lasts_s < math.inf else "for good"
+        return f"{self.kind} of {self.victim} {self.site}-{self.index} at +{self.after_s:.0f} s {lasts}"
+
+
+@dataclass(frozen=True)
+class Storm:
+    """It begins with the notices, or one lead before the wall limits, and ends with the kill."""
+
+    end: str  # `notice` or `wall`
+    lead_s: float
+    work_s: float  # before it begins
+    members: tuple[str, ...]  # each `stays` as it is, `grows` shortly before the storm, or `overruns` its estimate
+    member_bytes: float
+    hosts: int  # store servers at each site
+    host_bytes_s: float
+    link_bytes_s: float
+    are_rates_told: bool
+    slots_site: str
+    slots_after_s: float | None  # the storm's beginning. None: the site's queue answers within seconds
+
+    def pass_s(self, lost_hosts=0):
+        """The time to write, copy or read every member once."""
+        bytes_s = min((self.hosts - lost_hosts) * self.host_bytes_s, self.link_bytes_s)
+        return len(self.members) * self.member_bytes / bytes_s
+
+    @property
+    def last_restart_s(self):
+        """About when, with no fault."""
+        if self.slots_after_s is None or self.slots_after_s < self.lead_s:
+            return min((self.slots_after_s or 0.0) + 3 * self.pass_s() + 5, self.lead_s + self.pass_s())
+        return self.slots_after_s + self.pass_s()
+
+    def __str__(self):
+        kinds = ", ".join(f"{self.members.count(kind)} {kind}" for kind in sorted(set(self.members)))
+        slots = "on demand" if self.slots_after_s is None else f"at +{self.slots_after_s:.0f} s"
+        return (
+            f"{self.end} with a lead of {self.lead_s:.0f} s after {self.work_s:.0f} s; {kinds}; {self.hosts} hosts, "
+            f"a pass in {self.pass_s():.0f} s; slots at {self.slots_site} {slots}"
+        )
+
+
+def draw(seed):
+    luck = random.Random(f"one fault {seed}")
+    storm = _draw_storm(luck)
+    return storm, _draw_fault(luck, storm)
+
+
+def _draw_storm(luck):
+    end, count, hosts = luck.choice(["notice", "notice", "wall"]), luck.randint(6, 12), luck.choice([3, 4])
+    notice_s = luck.choice([30.0, 40.0, 60.0])
+    pass_s = luck.uniform(0.1, 0.22) * (notice_s if end == "notice" else WALL_LEAD_S)
+    lead_s = notice_s if end == "notice" else WALL_LEAD_S + 2 * pass_s  # the first in the order of transfers
+    kinds = luck.choice([["stays"], ["grows"], ["stays", "grows", "overruns"], ["overruns"]])
+    storm_bytes = luck.uniform(40e6, 60e6)
+    host_bytes_s = storm_bytes / pass_s / hosts
+    late_s = lead_s + LATE_SLOTS_S
+    return Storm(
+        end=end,
+        lead_s=lead_s,
+        work_s=luck.uniform(80, 110),
+        members=tuple(luck.choice(kinds) for _ in range(count)),
+        member_bytes=storm_bytes / count,
+        hosts=hosts,
+        host_bytes_s=host_bytes_s,
+        link_bytes_s=luck.choice([1, 3]) * hosts * host_bytes_s,
+        are_rates_told=luck.random() < 0.5,
+        slots_site=luck.choice([HOME, "pool"]),
+        slots_after_s=luck.choice([late_s, late_s, lead_s / 2, *[None] * (end == "notice")]),
+    )
+
+
+def _draw_fault(luck, storm):
+    [victim] = luck.choices(list(_VICTIMS), [weight for weight, _ in _VICTIMS.values()])
+    far = luck.choice(OTHER_SITES) if storm.slots_site == HOME else storm.slots_site
+    either = luck.choice([HOME, far])
+    site, index = {
+        "home store": (HOME, luck.randrange(storm.hosts)),
+        "far store": (far, luck.randrange(storm.hosts)),
+        "dealer": (far, 0),
+        "gateway": (either, luck.randrange(2)),
+        "agent": (either, 0),
+        "site": (either, 0),
+    }.get(victim, (HOME, luck.randrange(len(storm.members))))
+    latest_s = min(storm.last_restart_s, storm.lead_s - EARLIER_KILL_S if victim == "deadline" else math.inf)
+    lasts_s = luck.choice([5.0, 15.0] if victim == "site" else [5.0, 60.0, math.inf])
+    return Fault(victim, luck.choice(_VICTIMS[victim][1]), site, index, luck.uniform(0, latest_s), lasts_s)
