@@ -20,8 +20,9 @@ from towline.protocol.deployment import Timing
 STEP_S, INTERVAL_S, BYSTANDER = 0.1, 15.0, "bystander"
 _SOURCE = Path(__file__).with_name("programs") / "storm" / "member.c"
 _RANKS, _GATEWAYS = 2, 2
-_START_S = 15.0  # for the members to start in
+_FIRST_PILOT_S, _START_S = 17.0, 20.0  # when the bystander's pilot starts, and when the members' do
 _GROWTH_S = 8.0  # before the storm
+_OVERRUN_S = 30.0  # such a member's estimate ends so long before its pilot
 _NEVER_S = 40_000.0
 _SMALL_KB = 100
 
@@ -41,20 +42,19 @@ def play(directory, storm, fault):
 def _trace(storm, fault):
     count, begins_s = len(storm.members), _START_S + storm.work_s
     end_s = begins_s + storm.lead_s if storm.end == "wall" else _NEVER_S
-    pilots = [{"site": HOME, "nodes": 1, "end_s": each} for each in [_NEVER_S, *[end_s] * count]]
-    if storm.slots_after_s is not None:  # with one to spare, for a node that is lost
-        fresh = {"site": storm.slots_site, "nodes": 1, "start_s": begins_s + storm.slots_after_s, "end_s": _NEVER_S}
-        pilots += [fresh] * (count + 1)
+    pilots = [{"site": HOME, "nodes": 1, "start_s": _FIRST_PILOT_S, "end_s": _NEVER_S}]
+    pilots += [{"site": HOME, "nodes": 1, "start_s": _START_S, "end_s": end_s}] * count
 
     def one_site(name):
-        is_quick = name == storm.slots_site and storm.slots_after_s is None
+        wait_s = storm.queue_wait_s if name == storm.slots_site else _NEVER_S
+        has_room = name == storm.slots_site and not storm.is_at_node_limit
         return site(
             name,
-            wait_s=(2.0, 4.0) if is_quick else (3600.0, 3601.0),
+            wait_s=(wait_s, wait_s + 2),
             notice_s=storm.lead_s,
             kill_after_term_s=EARLIER_KILL_S if fault and fault.victim == "deadline" else 1.0,
             wall_limit_s=_NEVER_S,
-            node_limit={HOME: count + 1}.get(name, 1) + (count + 1) * (name == storm.slots_site),
+            node_limit={HOME: count + 1}.get(name, 1) + (count + 1) * has_room,
             max_nodes_per_pilot=1,
             max_pilots_queued_or_running=64,
             node_bytes_s=1e9,
@@ -96,18 +96,21 @@ class _Play:
         self._end_members()
 
     def _start_members(self):
-        """The bystander is first, and so takes the pilot that lasts."""
+        """The sites are drained meanwhile, so that the jobs take the first pilots, and ask for no others."""
         storm, client = self._storm, Client(self._lab.home, patience_s=120)
-        slots = _RANKS * len(self._notes)
-        assert wait_for(lambda: sum(each.slots for each in client.sites()) >= slots, storm.work_s, 0.5)
+        for name in (HOME, *OTHER_SITES):
+            client.drain(name)
         full_kb = round(storm.member_bytes / _RANKS / 1024)
         self._submit(client, BYSTANDER, _SMALL_KB, _SMALL_KB, time="10h", checkpoint_every=f"{INTERVAL_S:.0f}s")
-        assert wait_for(lambda: self._last_note(BYSTANDER), storm.work_s, 0.2)
         for name, kind in zip(self._members, storm.members, strict=True):
-            estimate_s = self._begins_s + storm.lead_s - 25 - now_s()
-            estimate = f"{estimate_s:.0f}s" if kind == "overruns" else "10h"
+            estimate = f"{storm.work_s + storm.lead_s - _OVERRUN_S:.0f}s" if kind == "overruns" else "10h"
             self._submit(client, name, _SMALL_KB if kind == "grows" else full_kb, full_kb, time=estimate)
-        assert wait_for(self._do_all_run, storm.work_s, 0.5) and now_s() < self._begins_s, "the members began too late"
+        self._watch_until(_FIRST_PILOT_S - 0.5 - _START_S - storm.work_s)
+        client.drain(HOME, draining=False)
+        self._watch_until(-_GROWTH_S, self._do_all_run)
+        assert self._do_all_run(), "the members began too late"
+        for name in OTHER_SITES:
+            client.drain(name, draining=False)
 
     def _submit(self, client, name, first_kb, full_kb, **options):
         env = {"NOTES": str(self._recorder.notes / name), "TOWLINE_WRITABLE": str(self._recorder.notes)}

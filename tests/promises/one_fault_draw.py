@@ -9,7 +9,7 @@ from dataclasses import dataclass
 
 HOME, OTHER_SITES = "marlin", ("kestrel", "pool")
 WALL_LEAD_S = 40.0  # 30 s before the last cut, which begins 10 s before the limit
-LATE_SLOTS_S = 15.0  # after the storm's end
+_QUICK_QUEUE_S, _SLOW_QUEUE_S = 6.0, 15.0
 EARLIER_KILL_S = 10.0  # from its SIGTERM
 
 _OF_HOSTS = ("kill", "lose_host", "freeze")
@@ -55,8 +55,9 @@ class Storm:
     host_bytes_s: float
     link_bytes_s: float
     are_rates_told: bool
-    slots_site: str
-    slots_after_s: float | None  # the storm's beginning. None: the site's queue answers within seconds
+    slots_site: str  # the only one that grants pilots
+    queue_wait_s: float
+    is_at_node_limit: bool  # so a pilot's successor starts only after its end
 
     def pass_s(self, lost_hosts=0):
         """The time to write, copy or read every member once."""
@@ -66,13 +67,15 @@ class Storm:
     @property
     def last_restart_s(self):
         """About when, with no fault."""
-        if self.slots_after_s is None or self.slots_after_s < self.lead_s:
-            return min((self.slots_after_s or 0.0) + 3 * self.pass_s() + 5, self.lead_s + self.pass_s())
-        return self.slots_after_s + self.pass_s()
+        if self.is_at_node_limit:
+            return self.lead_s + self.queue_wait_s + self.pass_s()
+        if self.end == "wall":  # successors are ordered ahead
+            return self.lead_s
+        return max(self.queue_wait_s, self.pass_s()) + 2 * self.pass_s()
 
     def __str__(self):
         kinds = ", ".join(f"{self.members.count(kind)} {kind}" for kind in sorted(set(self.members)))
-        slots = "on demand" if self.slots_after_s is None else f"at +{self.slots_after_s:.0f} s"
+        slots = f"after {self.queue_wait_s:.0f} s" + ", at its node limit" * self.is_at_node_limit
         return (
             f"{self.end} with a lead of {self.lead_s:.0f} s after {self.work_s:.0f} s; {kinds}; {self.hosts} hosts, "
             f"a pass in {self.pass_s():.0f} s; slots at {self.slots_site} {slots}"
@@ -93,7 +96,8 @@ def _draw_storm(luck):
     kinds = luck.choice([["stays"], ["grows"], ["stays", "grows", "overruns"], ["overruns"]])
     storm_bytes = luck.uniform(40e6, 60e6)
     host_bytes_s = storm_bytes / pass_s / hosts
-    late_s = lead_s + LATE_SLOTS_S
+    is_at_limit = luck.random() < (0.6 if end == "wall" else 0.2)
+    waits_s = [_SLOW_QUEUE_S] if is_at_limit else [lead_s / 2, *[lead_s + _SLOW_QUEUE_S] * 2]
     return Storm(
         end=end,
         lead_s=lead_s,
@@ -104,8 +108,9 @@ def _draw_storm(luck):
         host_bytes_s=host_bytes_s,
         link_bytes_s=luck.choice([1, 3]) * hosts * host_bytes_s,
         are_rates_told=luck.random() < 0.5,
-        slots_site=luck.choice([HOME, "pool"]),
-        slots_after_s=luck.choice([late_s, late_s, lead_s / 2, *[None] * (end == "notice")]),
+        slots_site=HOME if is_at_limit else luck.choice([HOME, "pool"]),
+        queue_wait_s=luck.choice([_QUICK_QUEUE_S, *waits_s]),
+        is_at_node_limit=is_at_limit,
     )
 
 
