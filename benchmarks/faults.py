@@ -2,14 +2,14 @@
 
 import argparse
 import concurrent.futures
+import functools
 import shutil
 from collections import Counter, defaultdict
 from pathlib import Path
 
 from tests.promises import campaign, crowded, one_fault_seeds
 from tests.promises.checker import judge
-from tests.promises.one_fault_draw import draw
-from tests.promises.one_fault_rules import breaches as broken_rules
+from tests.promises.one_fault_report import report_seeds
 from tests.promises.record import Record
 
 _PLAYS = {
@@ -52,26 +52,6 @@ def print_outages(record):
     print(f"the job of 7 ranks had {len(record.notes('job').processes)} processes")
 
 
-def one_fault(directory, seeds, at_once, is_calm):
-    """Prints each seed's worst member under each rule, as its cost and what is allowed, and then the worst seeds."""
-    play, excesses_s, counts = one_fault_seeds.run_calm_seed if is_calm else one_fault_seeds.run_seed, {}, Counter()
-    with concurrent.futures.ProcessPoolExecutor(at_once, max_tasks_per_child=1) as pool:
-        labs = {pool.submit(play, directory, seed): seed for seed in seeds}
-        for lab in concurrent.futures.as_completed(labs):
-            storm, fault = draw(seed := labs[lab])
-            print(f"seed {seed}: {storm}; {'no fault' if is_calm else fault}")
-            if error := lab.exception():
-                print(f"  BREACH: it could not be played: {error!r}", flush=True)
-                counts.update(breaches=1)
-                continue
-            broken, excesses_s[seed] = broken_rules(lab.result()), max(each.excess_s for each in lab.result())
-            print(f"  {'BREACH' if broken else 'ok'}: {'; '.join(map(str, lab.result()))}", flush=True)
-            counts.update(seeds=1, breaches=len(broken))
-    worst = sorted(excesses_s, key=excesses_s.get, reverse=True)[:20]
-    print("the greatest excess, by seed:", ", ".join(f"{seed}: {excesses_s[seed]:+.0f} s" for seed in worst))
-    return [counts]
-
-
 def report(counts):
     total = sum(counts, Counter())
     for name, count in sorted({"breaches": 0, **total}.items()):
@@ -98,7 +78,9 @@ def main():
     elif options.what == "storm":
         counts = [verdict(campaign.storm(directory, options.seed, options.foreseen))]
     elif options.what == "one-fault":
-        counts = one_fault(directory, seeds, options.at_once, options.calm)
+        with concurrent.futures.ProcessPoolExecutor(options.at_once, max_tasks_per_child=1) as pool:
+            run_seed = functools.partial(one_fault_seeds.run_seed, directory)
+            return int(report_seeds(pool, run_seed, seeds, options.calm) > 0)
     elif options.what == "failover":
         record = campaign.lose_each_daemon(directory, options.spanning, rounds=3)
         print_outages(record)

@@ -8,21 +8,19 @@ import time
 from pathlib import Path
 
 from tests.promises.notes import Notes
-from tests.promises.one_fault_draw import EARLIER_KILL_S, HOME, OTHER_SITES
-from tests.promises.one_fault_rules import allowed_still_s
-from tests.promises.record import Recorder, now_s, wait_for
+from tests.promises.one_fault_draw import EARLIER_KILL_S, GROWTH_S, HOME, INTERVAL_S, OTHER_SITES
+from tests.promises.one_fault_rules import longest_s
+from tests.promises.record import Recorder, now_s
 from tests.promises.users import ENDED
 from tests.support.lab import running_lab, site, trace
 from towline.client import Client, Job, Refusal
 from towline.lab.disk_faults import DiskSwitch
 from towline.protocol.deployment import Timing
 
-STEP_S, INTERVAL_S, BYSTANDER = 0.1, 15.0, "bystander"
+STEP_S, BYSTANDER = 0.1, "bystander"
 _SOURCE = Path(__file__).with_name("programs") / "storm" / "member.c"
 _RANKS, _GATEWAYS = 2, 2
 _FIRST_PILOT_S, _START_S = 17.0, 20.0  # when the bystander's pilot starts, and when the members' do
-_GROWTH_S = 8.0  # before the storm
-_OVERRUN_S = 30.0  # such a member's estimate ends so long before its pilot
 _NEVER_S = 40_000.0
 _SMALL_KB = 100
 
@@ -47,14 +45,13 @@ def _trace(storm, fault):
 
     def one_site(name):
         wait_s = storm.queue_wait_s if name == storm.slots_site else _NEVER_S
-        has_room = name == storm.slots_site and not storm.is_at_node_limit
         return site(
             name,
             wait_s=(wait_s, wait_s + 2),
             notice_s=storm.lead_s,
             kill_after_term_s=EARLIER_KILL_S if fault and fault.victim == "deadline" else 1.0,
-            wall_limit_s=_NEVER_S,
-            node_limit={HOME: count + 1}.get(name, 1) + (count + 1) * has_room,
+            wall_limit_s=storm.wall_limit_s,
+            node_limit=storm.node_limit(name),
             max_nodes_per_pilot=1,
             max_pilots_queued_or_running=64,
             node_bytes_s=1e9,
@@ -79,7 +76,7 @@ class _Play:
     def run(self):
         storm, fault = self._storm, self._fault
         self._start_members()
-        self._watch_until(-_GROWTH_S)
+        self._watch_until(-GROWTH_S)
         self._tell_members("grow")
         self._watch_until(0.0)
         self._recorder.add("storm began")
@@ -90,8 +87,7 @@ class _Play:
             self._watch_until(fault.after_s)
             self._strike(fault)
         self._watch_until(max(storm.lead_s, storm.last_restart_s) + 2)
-        limit_s = storm.last_restart_s + storm.lead_s + allowed_still_s(storm, fault)
-        self._watch_until(limit_s, self._do_all_run)
+        self._watch_until(longest_s(storm, fault), self._do_all_run)
         self._recorder.add("storm ended")
         self._end_members()
 
@@ -103,11 +99,11 @@ class _Play:
         full_kb = round(storm.member_bytes / _RANKS / 1024)
         self._submit(client, BYSTANDER, _SMALL_KB, _SMALL_KB, time="10h", checkpoint_every=f"{INTERVAL_S:.0f}s")
         for name, kind in zip(self._members, storm.members, strict=True):
-            estimate = f"{storm.work_s + storm.lead_s - _OVERRUN_S:.0f}s" if kind == "overruns" else "10h"
+            estimate = f"{storm.estimate_s(kind):.0f}s"
             self._submit(client, name, _SMALL_KB if kind == "grows" else full_kb, full_kb, time=estimate)
         self._watch_until(_FIRST_PILOT_S - 0.5 - _START_S - storm.work_s)
         client.drain(HOME, draining=False)
-        self._watch_until(-_GROWTH_S, self._do_all_run)
+        self._watch_until(-GROWTH_S, self._do_all_run)
         assert self._do_all_run(), "the members began too late"
         for name in OTHER_SITES:
             client.drain(name, draining=False)

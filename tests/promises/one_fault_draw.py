@@ -11,6 +11,10 @@ HOME, OTHER_SITES = "marlin", ("kestrel", "pool")
 WALL_LEAD_S = 40.0  # 30 s before the last cut, which begins 10 s before the limit
 _QUICK_QUEUE_S, _SLOW_QUEUE_S = 6.0, 15.0
 EARLIER_KILL_S = 10.0  # from its SIGTERM
+GROWTH_S = 8.0  # before the storm
+INTERVAL_S = 15.0  # between the checkpoints of the bystander: a small job at HOME, whose pilot goes on
+_OVERRUN_S = 30.0  # such a member's estimate ends so long before the storm does
+_LONG_RUN_S = 36_000.0
 
 _OF_HOSTS = ("kill", "lose_host", "freeze")
 _OF_STORES = (*_OF_HOSTS, "lose_host", "disk_hung", "reads_hung", "route_lost")
@@ -63,6 +67,20 @@ class Storm:
         """The time to write, copy or read every member once."""
         bytes_s = min((self.hosts - lost_hosts) * self.host_bytes_s, self.link_bytes_s)
         return len(self.members) * self.member_bytes / bytes_s
+
+    def estimate_s(self, kind):
+        """The run time that the user gives."""
+        return self.work_s + self.lead_s - _OVERRUN_S if kind == "overruns" else _LONG_RUN_S
+
+    @property
+    def wall_limit_s(self):
+        """Margins grow with it. Under a long one, a pilot with two minutes to live would be given no job."""
+        return 600.0 if self.end == "wall" else _LONG_RUN_S
+
+    def node_limit(self, site):
+        """A job takes one node."""
+        jobs = len(self.members) + 1
+        return (jobs if site == HOME else 1) + jobs * (site == self.slots_site and not self.is_at_node_limit)
 
     @property
     def last_restart_s(self):

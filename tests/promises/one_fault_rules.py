@@ -7,7 +7,7 @@ import itertools
 import math
 from dataclasses import dataclass, field
 
-from tests.promises.one_fault_draw import EARLIER_KILL_S, Fault, Storm
+from tests.promises.one_fault_draw import EARLIER_KILL_S, INTERVAL_S, Fault, Storm
 
 LEASE_S = 20.0  # the default. A shorter one would hide the race between noticing a loss and a pilot's end
 NOTHING_S = 1.0  # of redone work
@@ -32,6 +32,11 @@ class Member:
     queued: list[tuple[float, float]] = field(default_factory=list)  # from when until when it had no slots
     wrong_end: str | None = None
 
+    def note_queued(self, since_s, until_s):
+        if self.queued and self.queued[-1][1] == since_s:
+            since_s, _ = self.queued.pop()
+        self.queued.append((since_s, until_s))
+
 
 @dataclass
 class Pilot:
@@ -52,7 +57,6 @@ class Run:
     pilots: list[Pilot]
     until_s: float
     step_s: float
-    interval_s: float  # between the bystander's checkpoints
 
 
 @dataclass(frozen=True)
@@ -69,6 +73,12 @@ class Finding:
 
     def __str__(self):
         return f"{self.rule} {self.detail or f'{self.cost_s:.0f}/{self.allowed_s:.0f} s'} ({self.member})"
+
+
+def verdict(play, fault):
+    """`play` gives the run with a fault, or with None. That calm run can only allow more, so it is played if needed."""
+    findings = judge(run := play(fault))
+    return judge(run, play(None)) if any(each.rule == "still" for each in breaches(findings)) else findings
 
 
 def judge(run, calm=None):
@@ -96,6 +106,11 @@ def still_s(run, member):
     moments_s = [at_s for life in member.lives for at_s in life.steps_at_s if at_s < run.until_s]
     gaps_s = (later - earlier for earlier, later in itertools.pairwise([*moments_s, run.until_s]))
     return sum(gap_s - run.step_s for gap_s in gaps_s if gap_s > _STANDSTILL_STEPS * run.step_s)
+
+
+def longest_s(storm, fault):
+    """A run may be ended then, since a member that still stands has broken a rule."""
+    return storm.last_restart_s + storm.lead_s + allowed_still_s(storm, fault)
 
 
 def allowed_still_s(storm, fault):
@@ -190,6 +205,4 @@ def _intervals(run):
     for member in (member for member in _unstruck(run) if member.kind == "bystander"):
         moments_s = [0.0, *(at_s for at_s in member.counted_at_s if 0 < at_s < run.until_s), run.until_s]
         gap_s = max(later - earlier for earlier, later in itertools.pairwise(moments_s))
-        yield Finding(
-            "interval", member.name, gap_s, run.interval_s + run.storm.lead_s + LEASE_S + _outage_s(run.fault)
-        )
+        yield Finding("interval", member.name, gap_s, INTERVAL_S + run.storm.lead_s + LEASE_S + _outage_s(run.fault))

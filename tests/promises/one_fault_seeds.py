@@ -6,21 +6,17 @@ import shutil
 
 from tests.promises import one_fault
 from tests.promises.one_fault_draw import Fault, draw
-from tests.promises.one_fault_rules import Life, Member, Pilot, Run, breaches, judge
+from tests.promises.one_fault_rules import Life, Member, Pilot, Run, verdict
 from tests.promises.record import Record
 
 
-def run_seed(directory, seed):
-    """Returns the findings. The calm run can only allow more standstill, so it is played only if that is needed."""
+def run_seed(directory, seed, is_calm=False):
     storm, fault = draw(seed)
-    run = _play(directory / f"seed-{seed}", storm, fault)
-    if any(each.rule == "still" for each in breaches(judge(run))):
-        return judge(run, _play(directory / f"seed-{seed}" / "calm", storm, None))
-    return judge(run)
 
+    def play(fault):
+        return _play(directory / f"seed-{seed}{'' if fault else '-calm'}", storm, fault)
 
-def run_calm_seed(directory, seed):
-    return judge(_play(directory / f"seed-{seed}", draw(seed)[0], None))
+    return verdict(play, None if is_calm else fault)
 
 
 def _play(directory, storm, fault):
@@ -47,7 +43,6 @@ def read_run(record, storm):
         pilots=_fresh_pilots(record, zero_s),
         until_s=record.all("storm ended")[0].at_s - zero_s,
         step_s=one_fault.STEP_S,
-        interval_s=one_fault.INTERVAL_S,
     )
 
 
@@ -61,10 +56,8 @@ def _member(record, name, kind, zero_s):
     for seen, then in itertools.pairwise(record.all("status", name)):
         if then.checkpoints > seen.checkpoints:
             member.counted_at_s.append(then.at_s - zero_s)
-        if seen.state == "queued" and member.queued[-1:] and member.queued[-1][1] == seen.at_s - zero_s:
-            member.queued[-1] = member.queued[-1][0], then.at_s - zero_s
-        elif seen.state == "queued":
-            member.queued.append((seen.at_s - zero_s, then.at_s - zero_s))
+        if seen.state == "queued":
+            member.note_queued(seen.at_s - zero_s, then.at_s - zero_s)
     [end], last = record.all("ended", name), member.lives[-1]
     if end.state != "completed":
         member.wrong_end = f"it is {end.state}: {end.reason}"

@@ -1,6 +1,7 @@
 """`python -m tests.simulation --seeds 1000` runs many seeds; `--replay SEED` tells the story of one."""
 
 import argparse
+import concurrent.futures
 import dataclasses
 import functools
 import gc
@@ -12,6 +13,9 @@ import time
 import traceback
 from collections import Counter
 
+from tests.promises.one_fault_report import report_seeds
+from tests.promises.one_fault_rules import breaches
+from tests.simulation import one_fault
 from tests.simulation.breach import Breach
 from tests.simulation.world import Summary, World
 
@@ -36,6 +40,16 @@ def run_seed(
         gc.collect()
 
 
+def _one_fault(args: argparse.Namespace) -> int:
+    if args.replay is not None:
+        findings = one_fault.run_seed(args.replay, print, is_calm=args.calm)
+        print(*findings, sep="\n")
+        return 1 if breaches(findings) else 0
+    with concurrent.futures.ProcessPoolExecutor(args.processes) as pool:
+        seeds = range(args.first, args.first + args.seeds)
+        return 1 if report_seeds(pool, one_fault.run_seed, seeds, args.calm) else 0
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(prog="python -m tests.simulation", description=__doc__)
     parser.add_argument("--seeds", type=int, default=300, help="how many")
@@ -45,12 +59,16 @@ def main() -> int:
     parser.add_argument("--events", type=int, default=0, help="signals and puts for each job")
     parser.add_argument("--carry", action="store_true", help="nodes offer to fetch every copy to their site")
     parser.add_argument("--wide", action="store_true", help="sites have five store servers, some of them slow")
+    parser.add_argument("--one-fault", action="store_true", help="judge one fault in a storm by what it costs")
+    parser.add_argument("--calm", action="store_true", help="leave that fault out")
     parser.add_argument("--replay", type=int, metavar="SEED")
     args = parser.parse_args()
     if "PYTHONHASHSEED" not in os.environ:  # the order of a set of strings must be the same in a replay
         os.execve(sys.executable, sys.orig_argv, os.environ | {"PYTHONHASHSEED": "0"})
     gc.freeze()
     gc.set_threshold(200_000)
+    if args.one_fault:
+        return _one_fault(args)
     if args.replay is not None:
         world = World(args.replay, trace=print, is_wide=args.wide)
         print(world.run(args.events, nodes_carry=args.carry, ensembles=args.ensembles))

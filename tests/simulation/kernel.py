@@ -12,9 +12,9 @@ from tests.simulation.loop import Call, Loop
 
 if TYPE_CHECKING:
     from tests.simulation.links import Socket
+    from tests.simulation.rates import Rates
 
 MAX_DRIFT = 0.004
-SILENCE_S = 4.0  # a connection that carries nothing for this long is closed
 
 Action = Callable[..., object]
 
@@ -38,6 +38,8 @@ class Kernel:
         self.sizes: dict[str, int] = {}  # in place of the leader's own, so that a few jobs are as a great many
         self.nodes_carry = False  # they offer to fetch every copy, however small
         self.is_wide = False  # see wide.py
+        self.silence_s = 4.0  # a connection that carries nothing for this long is closed
+        self.rates: Rates | None = None
         self.hosts: list[Host] = []
         self.host = self.nature = Host(self, "nature", "")  # the first is the one that runs now
         self.nature.start()
@@ -194,7 +196,7 @@ class Host:
             self.up, self.frozen, self.powered_off = False, False, silently
             self.backlog.clear()
             for sock in list(self.sockets):
-                sock.abandon(SILENCE_S if silently else 0.0)
+                sock.abandon(self.kernel.silence_s if silently else 0.0)
             with self.kernel.on(self):
                 self.loop.wind_up()
 
@@ -202,8 +204,8 @@ class Host:
         if self.awake:
             self.frozen = True
             self.kernel.nature.after(for_s, self._thaw, self.life)
-            for sock in self.sockets if for_s > SILENCE_S else ():
-                sock.peer.host.after(SILENCE_S, sock.peer.close)
+            for sock in self.sockets if for_s > self.kernel.silence_s else ():
+                sock.peer.host.after(self.kernel.silence_s, sock.peer.close)
 
     def _thaw(self, life: int) -> None:
         if self.life == life and self.frozen:

@@ -11,7 +11,7 @@ from pathlib import Path
 from types import SimpleNamespace
 from typing import TYPE_CHECKING, Any, cast
 
-from tests.simulation.kernel import SILENCE_S, Host
+from tests.simulation.kernel import Host
 from tests.simulation.loop import Call
 from towline.host.home import Home
 from towline.net import network
@@ -48,10 +48,10 @@ class Socket:
             return
         kernel, peer = self.host.kernel, self.peer
         cut_s = self.host.apart_for_s(peer.host)
-        if cut_s > SILENCE_S:
+        if cut_s > kernel.silence_s:
             self._flowing = False
             for sock in (self, peer):
-                sock.host.after(SILENCE_S * kernel.random.uniform(1.0, 1.5), sock.close)
+                sock.host.after(kernel.silence_s * kernel.random.uniform(1.0, 1.5), sock.close)
         else:
             at_s = kernel.now_s + cut_s + kernel.delay_s(self.host.site == peer.host.site)
             self._last_arrival_s = max(self._last_arrival_s, at_s)
@@ -76,7 +76,7 @@ class Socket:
         self.open = False
         del self.host.sockets[self]
         if peer.open:
-            noticed_in_s = max(noticed_in_s, min(SILENCE_S, self.host.apart_for_s(peer.host)))
+            noticed_in_s = max(noticed_in_s, min(kernel.silence_s, self.host.apart_for_s(peer.host)))
             at_s = kernel.now_s + noticed_in_s + kernel.delay_s(self.host.site == peer.host.site)
             kernel.schedule(max(self._last_arrival_s, at_s), peer.host, Call(peer.close, ()))
 

@@ -5,6 +5,8 @@ adds the result to its file and its stdout. So a message or a line that is lost 
 The program's first argument is how many steps it needs, and its second the step at which rank 0 fails, if any.
 """
 
+from collections.abc import Iterator
+
 import msgspec
 
 from towline.protocol.base import Digest
@@ -13,6 +15,7 @@ from towline.protocol.jobs import JobSpec
 SCRIPT_STEPS = 2  # of a `before` or `after` step, which talks to nobody
 STEPS_PER_PAGE = (1000, 6)  # for each page of a rank's memory, how often it changes
 _RANKS_PER_PAGED_RANK = 3
+_BALLAST_CHUNK_BYTES = 1 << 20
 
 Log = tuple[int, int]  # a file or a stream: how many lines, and a hash of them all
 EMPTY_LOG = (0, 0)
@@ -33,6 +36,7 @@ class Piece(msgspec.Struct, omit_defaults=True):
     nonce: float = 0.0  # real images never come out the same twice
     images: dict[int, Rank] = {}
     pages: dict[int, list[Digest]] = {}  # of each image, as chunks that earlier cuts may have written
+    ballast: dict[int, list[Digest]] = {}  # more of them, which only make an image large
     inboxes: dict[int, list[int]] = {}
     files: dict[int, Log] = {}
     blocks: dict[int, Digest] = {}  # the part of a file that seldom changes
@@ -47,7 +51,7 @@ def decode_piece(payload: bytes) -> Piece:
 def joined(pieces: list[Piece]) -> Piece:
     whole = Piece(pieces[0].job, sorted({instant for piece in pieces for instant in piece.instants}))
     for piece in pieces:
-        for field in ("images", "pages", "inboxes", "files", "blocks", "stdout", "events"):
+        for field in ("images", "pages", "ballast", "inboxes", "files", "blocks", "stdout", "events"):
             getattr(whole, field).update(getattr(piece, field))
     return whole
 
@@ -56,6 +60,11 @@ def pages_of(job: str, number: int, rank: Rank) -> list[bytes]:
     """What the rank's memory holds besides its image."""
     periods = () if number % _RANKS_PER_PAGED_RANK else STEPS_PER_PAGE
     return [f"page {page} of {job} {number}: {rank.steps // period}".encode() for page, period in enumerate(periods)]
+
+
+def ballast_of(job: str, number: int, rank: Rank, size_bytes: int) -> Iterator[bytes]:
+    for at in range(0, size_bytes, _BALLAST_CHUNK_BYTES):
+        yield f"ballast {at} of {job} {number}: {rank.steps}".encode().ljust(min(size_bytes - at, _BALLAST_CHUNK_BYTES))
 
 
 def arguments(spec: JobSpec) -> tuple[int, int]:

@@ -36,6 +36,7 @@ class Queue:
         self.machines: list[Machine] = []
         self.can_exclude = True
         self.down_until_s = 0.0
+        self.waits_s: tuple[float, float] | None = None  # the least and the most, if not as the deployment says
 
     @property
     def running(self) -> list[Allocation]:
@@ -46,9 +47,14 @@ class Queue:
         if self._kernel.now_s >= self.down_until_s or self._kernel.chance(0.5):  # a call that times out may be accepted
             allocation = Allocation(request)
             self.allocations.append(allocation)
-            wait_s = self._kernel.random.uniform(0.2, 2 * (self._config.queue_wait_s or 1.0))
+            wait_s = self._kernel.random.uniform(*self.waits_s or (0.2, 2 * (self._config.queue_wait_s or 1.0)))
             self._kernel.nature.after(wait_s, self._start, allocation)
         await self._answer()
+
+    def grant(self, request: PilotRequest) -> None:
+        """A pilot that no agent has asked for starts now."""
+        self.allocations.append(allocation := Allocation(request))
+        self._start(allocation)
 
     async def poll(self) -> list[Listed]:
         for allocation in self.running:

@@ -21,7 +21,7 @@ from tests.simulation.parts import (
     piece_of,
     tenant_of,
 )
-from tests.simulation.program import Piece, Rank, pages_of
+from tests.simulation.program import Piece, Rank, ballast_of, pages_of
 from towline.host.tasks import together
 from towline.pilot.contracts import CannotCut, NodeContext, Pages
 from towline.pilot.image.refusals import Patience
@@ -36,8 +36,10 @@ PARKING_LIMIT_S = 20.0
 class FrozenImages(Frozen):
     """As `pilot/image/page_table.py`: a page that the last stored cut has is named, and not written again."""
 
-    def __init__(self, piece: Callable[[], Piece], table: dict[bytes, Digest], *, is_wide: bool) -> None:
-        self._piece, self._table, self._is_wide = piece, table, is_wide
+    def __init__(
+        self, piece: Callable[[], Piece], table: dict[bytes, Digest], ballast_bytes: int, *, is_wide: bool
+    ) -> None:
+        self._piece, self._table, self._ballast_bytes, self._is_wide = piece, table, ballast_bytes, is_wide
 
     async def _put(self, writer: Writer, page: bytes, rank: int) -> Digest:
         if not self._is_wide:
@@ -51,7 +53,11 @@ class FrozenImages(Frozen):
             for page in pages:
                 named[page] = self._table.get(page) or await self._put(writer, page, number)
             piece.pages[number] = [named[page] for page in pages]
-        manifest = await writer.put_manifest(msgspec.msgpack.encode(piece), named.values())
+            chunks = ballast_of(piece.job, number, rank, self._ballast_bytes)
+            while self._ballast_bytes and (done := await writer.put_some(chunks, cast(Executor, None), number)):
+                piece.ballast[number] = [*piece.ballast.get(number, ()), *(digest for digest, _ in done)]
+        ballast = [digest for digests in piece.ballast.values() for digest in digests]
+        manifest = await writer.put_manifest(msgspec.msgpack.encode(piece), [*named.values(), *ballast])
         await writer.sync()
         self._table.clear()
         self._table.update(named)
@@ -88,8 +94,9 @@ class RankProcesses:
             await pages.wait_for(chunk)
             require(digest_of(await pages.get(chunk)) == chunk, "a rank was filled with other bytes")
 
-        pages.expect_only([whole.pages[rank] for rank in ranks])
-        await together(fill(chunk) for rank in ranks for chunk in whole.pages[rank])
+        memories = [whole.pages[rank] + whole.ballast.get(rank, []) for rank in ranks]
+        pages.expect_only(memories)
+        await together(fill(chunk) for memory in memories for chunk in memory)
         await self._start_processes()
         self._hosted.parked = self._hosted.ready = self._unreleased = True
         self._adopt({rank: whole.images[rank] for rank in ranks})
@@ -176,7 +183,10 @@ class RankProcesses:
             return piece_of(self._hosted, images=images, nonce=self._world.kernel.now_s)
 
         piece = None if stay_parked else capture()
-        return FrozenImages(lambda: piece or capture(), self._page_table, is_wide=self._world.kernel.is_wide)
+        ballast_bytes = self._world.ballast_bytes(self._context.launch)
+        return FrozenImages(
+            lambda: piece or capture(), self._page_table, ballast_bytes, is_wide=self._world.kernel.is_wide
+        )
 
     async def ending(self, rank: int) -> Ending:
         return Ending(f"rank {rank}", rank, await asyncio.shield(self._statuses[rank]))
@@ -188,7 +198,7 @@ class RankProcesses:
         await asyncio.Event().wait()
 
     def resident_bytes(self) -> int:
-        return len(self._hosted.ranks) << 20
+        return len(self._hosted.ranks) * (self._world.ballast_bytes(self._context.launch) or 1 << 20)
 
     def oom_killed(self) -> bool:
         return False

@@ -48,6 +48,7 @@ class Gang:
         self.hosted_launches: dict[int, HostedLaunch] = {}
         self.job = launch.user, launch.incarnation.job  # an id that no user was told may be used again
         self.acts = 0
+        self.steps_at_s: list[float] = []  # of rank 0
         self.slowed_steps: set[int] = set()  # those in which a rank computed on a slow machine
 
     def is_of(self, launch: Launch) -> bool:
@@ -157,6 +158,7 @@ class HostedLaunch:
             self._act()
             rank.value = mix(rank.value, 0 if is_script else self.inboxes[number].pop(0))
             rank.steps, rank.sent = rank.steps + 1, False
+            self.gang.steps_at_s += [self._kernel.now_s] * (number == 0)
             for logs in (self.files, self.stdout):
                 logs[number] = appended(logs.get(number, EMPTY_LOG), rank.value)
             self._advance(number)

@@ -43,6 +43,7 @@ class Wish:
     after: bool = False
     own_restarts: bool = False
     max_time_s: float | None = None
+    time_s: float | None = None
     needs: tuple[JobId, ...] = ()
     needs_at_least: int | None = None
     events: int = 0  # signals and puts
@@ -57,6 +58,7 @@ class Wish:
             checkpoint_every_s=self.checkpoint_every_s,
             retries=self.retries,
             max_time_s=self.max_time_s,
+            time_s=self.time_s,
             checkpoint="files" if self.own_restarts else "process",
             before="prepare" if self.before else None,
             after="sum-up" if self.after else None,

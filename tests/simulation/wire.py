@@ -46,6 +46,7 @@ class Wire:
     leave = close
 
     async def call(self, request: object, chunks: Sequence[Data], take: Take, ticket: str | None = None) -> Header:
+        await self._take_time(chunks)
         self._send(request, chunks, ticket=ticket)
         while True:
             if (header := await self.next_request(0.0)).sizes:
@@ -64,11 +65,13 @@ class Wire:
         return {digest_of(chunk): chunk for chunk in self._chunks}
 
     async def reply(self, body: object, chunks: Sequence[Data] = (), bytes_s: float | None = None) -> None:
+        await self._take_time(chunks)
         self._send(body, chunks)
 
     async def send_parts(self, reads: Sequence[Callable[[], Sequence[Data]]], bytes_s: float | None) -> None:
         for read in reads:
-            self._send(None, await asyncio.to_thread(read), is_part=True)
+            await self._take_time(chunks := await asyncio.to_thread(read))
+            self._send(None, chunks, is_part=True)
 
     async def refuse(self, error: StoreError) -> None:
         self._send(str(error), (), error.code)
@@ -79,6 +82,10 @@ class Wire:
         with contextlib.suppress(asyncio.CancelledError):
             return await work
         raise ConnectionError(f"{self.peer} hung up")
+
+    async def _take_time(self, chunks: Sequence[Data]) -> None:
+        if rates := self._sock.host.kernel.rates:
+            await rates.carry(self._sock.host, self._sock.peer.host, sum(map(len, chunks)))
 
     def _send(
         self,

@@ -116,6 +116,7 @@ class World:
         self.mirrored = len(deployment.coordinators) == 1 and kernel.chance(0.5)
         self.may_lose_disk = self.mirrored and kernel.chance(0.6)
         self.work_of: Callable[[Launch, int, int], float] = lambda launch, rank, step: 1.0  # the program's imbalance
+        self.ballast_bytes: Callable[[Launch], int] = lambda launch: 0  # of each rank. It changes with every step
         self.lost_a_disk = False
         self.ports: dict[Endpoint, Port] = {}
         self.stormy = False
