@@ -11,7 +11,8 @@ from tests.simulation.breach import Breach
 from tests.simulation.kernel import Kernel
 from towline.protocol.base import Digest
 from towline.store.api import Data
-from towline.store.pack import place_in_name
+from towline.store.pack import place_in_name, to_pages
+from towline.store.pool import LEAST_POOLED_BYTES
 from towline.store.server.blobs import blob_name
 
 
@@ -27,9 +28,9 @@ class Archive(dict[Digest, bytes]):
     def __init__(self, kernel: Kernel) -> None:
         self._kernel, self.first_written_s = kernel, dict[Digest, float]()
 
-    def add(self, digest: Digest, data: bytes) -> None:
-        self[digest] = data
-        self.first_written_s.setdefault(digest, self._kernel.now_s)
+    def add(self, digest: Digest, data: Data) -> None:
+        if digest not in self:
+            self[digest], self.first_written_s[digest] = bytes(data), self._kernel.now_s
 
 
 class Disk:
@@ -99,10 +100,11 @@ class Disk:
         if deleted := before.keys() - self.chunks.keys():
             self._on_deleted(deleted)
 
-    def _contents(self, name: str) -> bytes:
+    def _contents(self, name: str) -> memoryview:
+        """A pack cannot grow while this view of it lasts."""
         if place := place_in_name(name):
-            return bytes(self._blobs.get(place.pack, b"")[place.offset : place.offset + place.size])
-        return bytes(self._blobs.get(name, b""))
+            return memoryview(self._blobs.get(place.pack, b""))[place.offset : place.offset + place.size]
+        return memoryview(self._blobs.get(name, b""))
 
     def spared(self, root: Digest) -> set[Digest]:
         """The chunks that were here when the server first heard that no site has a manifest of that root."""
@@ -172,7 +174,7 @@ class Disk:
             raise OSError(errno.EIO, "Input/output error")
         if name.partition("@")[0] not in self._blobs:
             raise FileNotFoundError(errno.ENOENT, name)
-        return self._contents(name)
+        return bytes(self._contents(name))
 
     def stamp(self, name: str) -> str:
         return str(len(self.read(name.partition("@")[0])))
@@ -248,7 +250,8 @@ class PackFile:
     def write(self, offset: int, pieces: Sequence[Data]) -> None:
         if not self._disk.free_bytes():
             raise OSError(errno.ENOSPC, "No space left on device")
-        data = b"".join(pieces)
+        padded = (bytes(each).ljust(to_pages(len(each)) * (len(each) >= LEAST_POOLED_BYTES), b"\0") for each in pieces)
+        data = b"".join(padded)  # as `lay_out` has placed them
         self._data.extend(bytes(max(0, offset - len(self._data))))
         self._data[offset : offset + len(data)] = data
 
