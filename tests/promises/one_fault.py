@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 from tests.promises.notes import Notes
-from tests.promises.one_fault_draw import EARLIER_KILL_S, GROWTH_S, HOME, INTERVAL_S, OTHER_SITES
+from tests.promises.one_fault_draw import EARLIER_KILL_S, GROWTH_S, HOME, INTERVAL_S, OTHER_SITES, Fuse
 from tests.promises.one_fault_rules import longest_s
 from tests.promises.record import Recorder, now_s
 from tests.promises.users import ENDED
@@ -69,13 +69,15 @@ class _Play:
         self._client = Client(lab.home, patience_s=0.5)  # a leader's absence must not hold up the plan
         self._members = [f"m{number}" for number in range(len(storm.members))]
         self._notes = {name: Notes(recorder.notes / name) for name in [BYSTANDER, *self._members]}
-        self._ids, self._seen, self._undo = {}, {}, None
+        self._ids, self._seen, self._undo, self._undo_at_s = {}, {}, None, math.inf
+        self._fuse = Fuse(storm, None)  # until the members run
         [began] = [event for event in lab.events() if event["event"] == "began"]
         self._begins_s = now_s() - (time.time() - began["unix_s"]) + _START_S + storm.work_s
 
     def run(self):
         storm, fault = self._storm, self._fault
         self._start_members()
+        self._fuse = Fuse(storm, fault)
         self._watch_until(-GROWTH_S)
         self._tell_members("grow")
         self._watch_until(0.0)
@@ -83,12 +85,10 @@ class _Play:
         doomed = [self._pilot_of(name) for name in self._members]
         for pilot in doomed if storm.end == "notice" else ():
             self._lab.preempt(pilot)
-        if fault:
-            self._watch_until(fault.after_s)
-            self._strike(fault)
         self._watch_until(max(storm.lead_s, storm.last_restart_s) + 2)
         self._watch_until(longest_s(storm, fault), self._do_all_run)
         self._recorder.add("storm ended")
+        self._fuse = Fuse(storm, None)
         self._end_members()
 
     def _start_members(self):
@@ -132,9 +132,12 @@ class _Play:
         return [event["pilot"] for event in self._lab.events() if host in event.get("machines", ())][-1]
 
     def _watch_until(self, until_s, is_done=lambda: False):
-        """Records each change of a job's status."""
+        """Strikes and heals when that is due, and records each change of a job's status."""
         while (left_s := self._begins_s + until_s - now_s()) > 0 and not is_done():
-            if self._undo and now_s() > self._begins_s + self._fault.after_s + self._fault.lasts_s:
+            last_steps_s = (self._last_note(name).at_s - self._begins_s for name in self._members)
+            if fault := self._fuse.take_if_due(now_s() - self._begins_s, last_steps_s):
+                self._strike(fault)
+            if self._undo and now_s() > self._undo_at_s:
                 self._heal()
             if left_s > 1:
                 self._look()
@@ -165,8 +168,8 @@ class _Play:
                 if refusal.code != "no_pilot":  # it has just ended
                     raise
                 return
-        struck = dataclasses.replace(fault, after_s=now_s() - self._begins_s)
-        self._recorder.add("struck", fault=dataclasses.asdict(struck), pilot=pilot or None)
+        self._undo_at_s = now_s() + fault.lasts_s
+        self._recorder.add("struck", fault=dataclasses.asdict(fault), pilot=pilot or None)
 
     def _heal(self):
         self._undo()

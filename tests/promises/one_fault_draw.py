@@ -5,7 +5,7 @@ The storm is one that Towline claims to bear: even without one host, a site can 
 
 import math
 import random
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 HOME, OTHER_SITES = "marlin", ("kestrel", "pool")
 WALL_LEAD_S = 40.0  # 30 s before the last cut, which begins 10 s before the limit
@@ -14,6 +14,8 @@ EARLIER_KILL_S = 10.0  # from its SIGTERM
 GROWTH_S = 8.0  # before the storm
 INTERVAL_S = 15.0  # between the checkpoints of the bystander: a small job at HOME, whose pilot goes on
 _OVERRUN_S = 30.0  # such a member's estimate ends so long before the storm does
+_PARKED_S = 2.0  # a member that has stood still for so long is in its last cut
+_EARLIEST_LEAVE_S = 35.0  # before the storm of wall limits
 _LONG_RUN_S = 36_000.0
 
 _OF_HOSTS = ("kill", "lose_host", "freeze")
@@ -40,10 +42,12 @@ class Fault:
     index: int  # of the daemon at its site, or of the member whose pilot is struck
     after_s: float  # the storm's beginning
     lasts_s: float
+    is_aimed: bool = False  # `after_s` then counts from the first member's last cut
 
     def __str__(self):
         lasts = f"for {self.lasts_s:.0f} s" if self.lasts_s < math.inf else "for good"
-        return f"{self.kind} of {self.victim} {self.site}-{self.index} at +{self.after_s:.0f} s {lasts}"
+        when = "the first last cut " * self.is_aimed
+        return f"{self.kind} of {self.victim} {self.site}-{self.index} at {when}{self.after_s:+.0f} s {lasts}"
 
 
 @dataclass(frozen=True)
@@ -74,8 +78,8 @@ class Storm:
 
     @property
     def wall_limit_s(self):
-        """Margins grow with it. Under a long one, a pilot with two minutes to live would be given no job."""
-        return 600.0 if self.end == "wall" else _LONG_RUN_S
+        """Under a much longer one, the storm's pilots would have too little of their lives left to get a job."""
+        return 1.6 * (self.work_s + self.lead_s) if self.end == "wall" else _LONG_RUN_S
 
     def node_limit(self, site):
         """A job takes one node."""
@@ -109,7 +113,7 @@ def draw(seed):
 def _draw_storm(luck):
     end, count, hosts = luck.choice(["notice", "notice", "wall"]), luck.randint(6, 12), luck.choice([3, 4])
     notice_s = luck.choice([30.0, 40.0, 60.0])
-    pass_s = luck.uniform(0.1, 0.22) * (notice_s if end == "notice" else WALL_LEAD_S)
+    pass_s = luck.uniform(0.1, 0.3) * (notice_s if end == "notice" else WALL_LEAD_S)
     lead_s = notice_s if end == "notice" else WALL_LEAD_S + 2 * pass_s  # the first in the order of transfers
     kinds = luck.choice([["stays"], ["grows"], ["stays", "grows", "overruns"], ["overruns"]])
     storm_bytes = luck.uniform(40e6, 60e6)
@@ -146,4 +150,23 @@ def _draw_fault(luck, storm):
     }.get(victim, (HOME, luck.randrange(len(storm.members))))
     latest_s = min(storm.last_restart_s, storm.lead_s - EARLIER_KILL_S if victim == "deadline" else math.inf)
     lasts_s = luck.choice([5.0, 15.0] if victim == "site" else [5.0, 60.0, math.inf])
-    return Fault(victim, luck.choice(_VICTIMS[victim][1]), site, index, luck.uniform(0, latest_s), lasts_s)
+    is_aimed = victim != "deadline" and luck.random() < 0.5  # few even draws meet the seconds in which cuts are copied
+    after_s = luck.uniform(0, 1.5 * storm.pass_s() if is_aimed else latest_s)
+    return Fault(victim, luck.choice(_VICTIMS[victim][1]), site, index, after_s, lasts_s, is_aimed)
+
+
+class Fuse:
+    """Tells when a fault is due. Times are seconds since the storm began."""
+
+    def __init__(self, storm, fault):
+        self._fault, self._armed_s = fault, -_EARLIEST_LEAVE_S if storm.end == "wall" else 0.0
+        self._due_s = fault.after_s if fault and not fault.is_aimed else math.inf
+
+    def take_if_due(self, now_s, last_steps_s):
+        """Gives the fault once, with its real time. `last_steps_s` has each member's."""
+        if self._fault and self._due_s == math.inf and self._armed_s < min(last_steps_s) < now_s - _PARKED_S:
+            self._due_s = now_s + self._fault.after_s
+        if not self._fault or now_s < self._due_s:
+            return None
+        fault, self._fault = self._fault, None
+        return replace(fault, after_s=now_s, is_aimed=False)

@@ -17,7 +17,7 @@ def report_seeds(pool, run_seed, seeds, is_calm):
             is_failed, text = True, repr(error)
         else:
             is_failed, text = bool(breaches(run.result())), "; ".join(map(str, run.result()))
-            excesses_s[seed] = max(finding.excess_s for finding in run.result())
+            excesses_s[seed] = max(finding.excess_s for finding in run.result() if finding.cost_s)
         failed += is_failed
         print(f"seed {seed}: {storm}; {'no fault' if is_calm else fault}")
         print(f"  {'BREACH' if is_failed else 'ok'}: {text}", flush=True)

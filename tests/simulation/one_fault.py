@@ -8,7 +8,17 @@ import itertools
 import math
 from typing import Any
 
-from tests.promises.one_fault_draw import EARLIER_KILL_S, GROWTH_S, HOME, INTERVAL_S, OTHER_SITES, Fault, Storm, draw
+from tests.promises.one_fault_draw import (
+    EARLIER_KILL_S,
+    GROWTH_S,
+    HOME,
+    INTERVAL_S,
+    OTHER_SITES,
+    Fault,
+    Fuse,
+    Storm,
+    draw,
+)
 from tests.promises.one_fault_rules import Finding, Life, Member, Pilot, Run, longest_s, verdict
 from tests.simulation.breach import require
 from tests.simulation.queues import Allocation
@@ -80,6 +90,8 @@ class _StormWorld(World):
     def __init__(self, seed: int, storm: Storm, fault: Fault | None, trace: Any) -> None:
         super().__init__(seed, trace, _deployment(storm, fault))
         self._storm, self._fault, self._struck_pilot = storm, fault, None
+        self._fuse = Fuse(storm, None)  # until the members run
+        self._struck: Fault | None = None
         self._begins_s = math.inf
         self._members: dict[JobId, Member] = {}
         self._pilots: dict[Allocation, Pilot] = {}
@@ -102,14 +114,11 @@ class _StormWorld(World):
     def _play(self) -> Run:
         storm, fault = self._storm, self._fault
         self._start_members()
+        self._fuse = Fuse(storm, fault)
         self._watch_until(0.0)
         self.kernel.note("STORM", storm)
         for number in range(len(storm.members)) if storm.end == "notice" else ():
             self.queues[HOME].preempt(self._allocation_of(number), "preempted", storm.lead_s)
-        if fault:
-            self._watch_until(fault.after_s)
-            self.kernel.note("FAULT", fault)
-            self._strike(fault, min(fault.lasts_s, _NEVER_S))
         self._watch_until(max(storm.lead_s, storm.last_restart_s) + 2)
         self._watch_until(longest_s(storm, fault), self._do_all_run)
         for job, member in self._members.items():
@@ -117,7 +126,7 @@ class _StormWorld(World):
             member.wrong_end = self.checker.jobs[job].outcome and f"it has ended: {self.checker.jobs[job].state}"
         pilots = [pilot for pilot in self._pilots.values() if pilot.started_s > 0]
         members = list(self._members.values())
-        return Run(storm, fault, self._struck_pilot, members, pilots, self._now_s, sum(COMPUTE_S) / 2)
+        return Run(storm, self._struck, self._struck_pilot, members, pilots, self._now_s, sum(COMPUTE_S) / 2)
 
     @property
     def _now_s(self) -> float:
@@ -180,7 +189,10 @@ class _StormWorld(World):
 
     def _watch_until(self, until_s: float, is_done: Any = lambda: False) -> None:
         while (left_s := until_s - self._now_s) > 1e-6 and not is_done():
-            since_s = self._now_s
+            since_s, jobs = self._now_s, list(self._members)[1:]
+            last_steps_s = (self._gangs_of(job)[-1].steps_at_s[-1] - self._begins_s for job in jobs)
+            if fault := self._fuse.take_if_due(since_s, last_steps_s):
+                self._strike(fault, min(fault.lasts_s, _NEVER_S))
             self.kernel.run_until(self.kernel.now_s + min(left_s, _LOOK_S))
             for job, member in self._members.items():
                 record = self.checker.jobs[job]
@@ -194,6 +206,8 @@ class _StormWorld(World):
                     pilot.ended_s, pilot.was_released = self._now_s, allocation.end == "lost"
 
     def _strike(self, fault: Fault, for_s: float) -> None:
+        self.kernel.note("FAULT", fault)
+        self._struck = fault
         if fault.victim in ("node", "deadline"):
             self._strike_pilot(fault, self._allocation_of(fault.index), for_s)
         elif fault.victim == "site":
