@@ -65,13 +65,14 @@ def main():
     parser.add_argument("directory", type=Path, help="for the records and logs")
     parser.add_argument("--seed", type=int, default=1, help="the first lab's")
     parser.add_argument("--labs", type=int, default=10)
+    parser.add_argument("--only", type=int, nargs="+", metavar="SEED", help="in place of those two")
     parser.add_argument("--at-once", type=int, default=2)
     parser.add_argument("--faults", type=int, default=100, help="in each lab")
     parser.add_argument("--foreseen", action="store_true", help="the storm's limits are known ahead")
     parser.add_argument("--spanning", action="store_true", help="the job that suffers failovers spans sites")
     parser.add_argument("--calm", action="store_true", help="leave the fault of `one-fault` out")
     options = parser.parse_args()
-    seeds = range(options.seed, options.seed + options.labs)
+    seeds = options.only or range(options.seed, options.seed + options.labs)
     directory = options.directory.resolve()
     if options.what == "judge":
         counts = [verdict(Record(path.parent)) for path in sorted(directory.glob("**/record.jsonl"))]

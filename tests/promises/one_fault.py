@@ -105,6 +105,8 @@ class _Play:
         client.drain(HOME, draining=False)
         self._watch_until(-GROWTH_S, self._do_all_run)
         assert self._do_all_run(), "the members began too late"
+        is_doomed = all(self._pilot_of(name).startswith("initial") for name in self._members)
+        assert is_doomed or storm.end == "notice", "some members have begun on pilots that outlive the storm"
         for name in OTHER_SITES:
             client.drain(name, draining=False)
 

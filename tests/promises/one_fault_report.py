@@ -14,13 +14,13 @@ def report_seeds(pool, run_seed, seeds, is_calm):
     for run in concurrent.futures.as_completed(runs):
         storm, fault = draw(seed := runs[run])
         if error := run.exception():
-            is_failed, text = True, repr(error)
+            is_failed, text = True, f"it was broken off by {error!r}"
         else:
             is_failed, text = bool(breaches(run.result())), "; ".join(map(str, run.result()))
             excesses_s[seed] = max(finding.excess_s for finding in run.result() if finding.cost_s)
         failed += is_failed
         print(f"seed {seed}: {storm}; {'no fault' if is_calm else fault}")
-        print(f"  {'BREACH' if is_failed else 'ok'}: {text}", flush=True)
+        print(f"  {'FAILED' if is_failed else 'ok'}: {text}", flush=True)
     worst = sorted(excesses_s, key=excesses_s.get, reverse=True)[:_WORST_SEEDS]
     print("the greatest excess, by seed:", ", ".join(f"{seed}: {excesses_s[seed]:+.0f} s" for seed in worst))
     print(f"{failed} of {len(runs)} seeds failed")
