@@ -1,5 +1,6 @@
 """Plays one storm with one fault in the lab, under the default time-outs, and leaves a record."""
 
+import concurrent.futures
 import contextlib
 import dataclasses
 import math
@@ -20,7 +21,7 @@ from towline.protocol.deployment import Timing
 STEP_S, BYSTANDER = 0.1, "bystander"
 _SOURCE = Path(__file__).with_name("programs") / "storm" / "member.c"
 _RANKS, _GATEWAYS = 2, 2
-_FIRST_PILOT_S, _START_S = 17.0, 20.0  # when the bystander's pilot starts, and when the members' do
+_FIRST_PILOT_S, _START_S = 32.0, 35.0  # when the bystander's pilot starts, and when the members' do
 _NEVER_S = 40_000.0
 _SMALL_KB = 100
 
@@ -98,9 +99,14 @@ class _Play:
             client.drain(name)
         full_kb = round(storm.member_bytes / _RANKS / 1024)
         self._submit(client, BYSTANDER, _SMALL_KB, _SMALL_KB, time="10h", checkpoint_every=f"{INTERVAL_S:.0f}s")
-        for name, kind in zip(self._members, storm.members, strict=True):
-            estimate = f"{storm.estimate_s(kind):.0f}s"
-            self._submit(client, name, _SMALL_KB if kind == "grows" else full_kb, full_kb, time=estimate)
+
+        def submit_member(name, kind):
+            first_kb, estimate = _SMALL_KB if kind == "grows" else full_kb, f"{storm.estimate_s(kind):.0f}s"
+            self._submit(Client(self._lab.home, patience_s=120), name, first_kb, full_kb, time=estimate)
+
+        with concurrent.futures.ThreadPoolExecutor(len(self._members)) as pool:
+            list(pool.map(submit_member, self._members, storm.members))
+        assert now_s() < self._begins_s - storm.work_s - _START_S + _FIRST_PILOT_S, "the submissions took too long"
         self._watch_until(_FIRST_PILOT_S - 0.5 - _START_S - storm.work_s)
         client.drain(HOME, draining=False)
         self._watch_until(-GROWTH_S, self._do_all_run)
