@@ -78,7 +78,8 @@ class Finding:
 def verdict(play, fault):
     """`play` gives the run with a fault, or with None. That calm run can only allow more, so it is played if needed."""
     findings = judge(run := play(fault))
-    return judge(run, play(None)) if any(each.rule == "still" for each in breaches(findings)) else findings
+    is_in_doubt = run.fault and any(each.rule == "still" for each in breaches(findings))
+    return judge(run, play(None)) if is_in_doubt else findings
 
 
 def judge(run, calm=None):
@@ -164,12 +165,11 @@ def _may_redo(run, member):
 
 
 def _stood_still(run, calm):
-    if run.fault is None:  # it sets the standard
-        return
+    """A calm run itself is held against the time that its slots take."""
     calm_s = max(still_s(calm, member) for member in calm.members) if calm else 0.0
     for member in _unstruck(run):
-        allowed_s = calm_s + allowed_still_s(run.storm, run.fault)
-        if run.fault.victim == "deadline" and _is_on_struck_pilot(run, member):
+        allowed_s = (calm_s if run.fault else run.storm.queue_wait_s) + allowed_still_s(run.storm, run.fault)
+        if run.fault and run.fault.victim == "deadline" and _is_on_struck_pilot(run, member):
             allowed_s += run.storm.lead_s - run.fault.after_s
         yield Finding("still", member.name, still_s(run, member), allowed_s)
 
