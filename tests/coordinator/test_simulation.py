@@ -41,3 +41,8 @@ def test_a_seed_replays_exactly_in_another_process(seed):
     assert "FAULT" in story and "all ranks run" in story
     steps = int(story.rpartition("Summary(steps=")[2].partition(",")[0])
     assert f"1 passed, {steps:,} steps" in simulate("--first", seed, "--seeds", 1)
+
+
+@pytest.mark.parametrize("seed", [15, 35, 37])
+def test_a_lost_store_host_in_a_storm_costs_no_member_more_than_is_allowed(seed):
+    assert "0 of 1 seeds failed" in simulate("--one-fault", "--first", seed, "--seeds", 1)

@@ -8,7 +8,7 @@ import pytest
 from tests.promises.one_fault_draw import Fault, Fuse, Storm, draw
 from tests.promises.one_fault_rules import Life, Member, Pilot, Run, breaches, judge, verdict
 
-# A pass takes 4 s, and 6 s without one host. So a fault may add 6 + 20 + 2 × 40 s to a standstill.
+# A pass takes 4 s, and 6 s without one host. So a fault may add 6 + 20 + 80 s to a standstill.
 STORM = Storm("notice", 40.0, 100.0, ("stays",) * 6, 2e6, 3, 1e6, 1e9, False, "pool", 55.0, False)
 EARLY, LATE = (Fault("home store", "lose_host", "marlin", 1, at_s, math.inf) for at_s in (5.0, 35.0))
 END_S = 300

@@ -4,6 +4,7 @@ Images have their real sizes, and the time-outs are the defaults. No gateway is 
 breaks its site's connections, and a store's lost route is a lost host. Hung reads hang the whole disk.
 """
 
+import gc
 import itertools
 import math
 from typing import Any
@@ -50,7 +51,12 @@ _TAKE_OVER_S = 6.0  # for an agent's standby
 
 def run_seed(seed: int, trace: Any = None, *, is_calm: bool = False) -> list[Finding]:
     storm, fault = draw(seed)
-    return verdict(lambda fault: _StormWorld(seed, storm, fault, trace).play(), None if is_calm else fault)
+
+    def play(fault: Fault | None) -> Run:
+        gc.collect()  # an earlier world holds every chunk that it has stored
+        return _StormWorld(seed, storm, fault, trace).play()
+
+    return verdict(play, None if is_calm else fault)
 
 
 def _deployment(storm: Storm, fault: Fault | None) -> Deployment:
