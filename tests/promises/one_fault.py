@@ -113,6 +113,7 @@ class _Play:
         assert self._do_all_run(), "the members began too late"
         is_doomed = all(self._pilot_of(name).startswith("initial") for name in self._members)
         assert is_doomed or storm.end == "notice", "some members have begun on pilots that outlive the storm"
+        client.checkpoint(list(self._ids.values()))  # as a job that has run for long has one, and so a known size
         for name in OTHER_SITES:
             client.drain(name, draining=False)
 

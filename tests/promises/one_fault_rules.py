@@ -179,7 +179,9 @@ def _ready_spans(run, member):
     for old, new in itertools.pairwise(member.lives):
         if _redone_steps(old, new) * run.step_s <= NOTHING_S:
             stopped_s, resumed_s = old.steps_at_s[-1], new.steps_at_s[0]
-            counted_s = max([stopped_s, *(at_s for at_s in member.counted_at_s if at_s < resumed_s)])
+            # Statuses are seen late, so the count may show only with the end of the wait.
+            seen_s = max([resumed_s, *(until_s for since_s, until_s in member.queued if since_s < resumed_s)])
+            counted_s = max([stopped_s, *(at_s for at_s in member.counted_at_s if at_s <= seen_s)])
             yield from ((max(since_s, counted_s), min(until_s, resumed_s)) for since_s, until_s in member.queued)
 
 

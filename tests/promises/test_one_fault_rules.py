@@ -89,6 +89,11 @@ def test_no_slot_idles_and_no_pilot_is_released_while_a_member_is_ready():
     assert list(broken(run(member(resumed_s=100), pilots=[Pilot("spare", 55, 60, True)]))) == [("released", "worst")]
 
 
+def test_a_member_is_not_ready_before_a_count_that_is_seen_only_after_its_restart():
+    late = replace(member(resumed_s=100, counted_s=100.4), queued=[(36, 100.4)])
+    assert broken(run(late, pilots=[Pilot("new of worst", 55)])) == {}
+
+
 def test_a_bystander_keeps_its_interval():
     assert broken(run(bystander([10, *range(100, END_S, 15)]))) == {("interval", "bystander"): 15}
     assert ("interval", "bystander") in broken(run(bystander([10, 25])))

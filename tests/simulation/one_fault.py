@@ -141,14 +141,14 @@ class _StormWorld(World):
     def _start_members(self) -> None:
         """As in the lab, the sites are drained until the jobs have taken the first pilots."""
         storm, steps = self._storm, round(_NEVER_S)
-        self._drain(_SITES, draining=True)
+        self._ask(*(api.Drain(site=site, draining=True) for site in _SITES))
         wishes = [Wish(_RANKS, steps, checkpoint_every_s=None, time_s=storm.estimate_s(kind)) for kind in storm.members]
         wishes.insert(0, Wish(_RANKS, steps, checkpoint_every_s=INTERVAL_S, time_s=storm.estimate_s("bystander")))
         self.users.append(user := User(self, "user", wishes))
         self._wait_for(lambda: user.jobs)
         for job, kind in zip(user.jobs, ["bystander", *storm.members], strict=True):
             self._members[job] = Member(f"job {job}", kind, [])
-        self._drain([HOME], draining=False)
+        self._ask(api.Drain(site=HOME, draining=False))
         self.queues[HOME].grant(PilotRequest(id="lasting", nodes=1, wall_s=_NEVER_S))
         self.kernel.run_until(self.kernel.now_s + 3)
         wall_s = storm.work_s + storm.lead_s if storm.end == "wall" else _NEVER_S
@@ -157,21 +157,20 @@ class _StormWorld(World):
         self._begins_s = self.kernel.now_s + storm.work_s
         self._watch_until(-GROWTH_S, self._do_all_run)
         require(self._do_all_run(), f"the members began too late{self._excuses()}")
-        self._drain(OTHER_SITES, draining=False)
+        self._ask(api.Steer(action="checkpoint", ids=user.jobs))
+        self._ask(*(api.Drain(site=site, draining=False) for site in OTHER_SITES))
 
     def _wait_for(self, condition: Any) -> None:
         while not condition():
             require(self.kernel.now_s < _NEVER_S / 100, "the storm could not be set up")
             self.kernel.run_until(self.kernel.now_s + 0.1)
 
-    def _drain(self, sites: Any, *, draining: bool) -> None:
+    def _ask(self, *requests: api.Request) -> None:
         answers: list[object] = []
         self._wait_for(lambda: self.find_leader(None))
-        for site in sites:
-            self.find_leader(None).ask(
-                Identity("admin", "admin"), api.Drain(site=site, draining=draining), answers.append
-            )
-        self._wait_for(lambda: len(answers) == len(sites))
+        for request in requests:
+            self.find_leader(None).ask(Identity("admin", "admin"), request, answers.append)
+        self._wait_for(lambda: len(answers) == len(requests))
 
     def _ballast_bytes(self, launch: Launch) -> int:
         kind = self._members[launch.incarnation.job].kind
