@@ -43,6 +43,6 @@ def test_a_seed_replays_exactly_in_another_process(seed):
     assert f"1 passed, {steps:,} steps" in simulate("--first", seed, "--seeds", 1)
 
 
-@pytest.mark.parametrize("seed", [15, 35, 37])
+@pytest.mark.parametrize("seed", [6, 35, 37])
 def test_a_lost_store_host_in_a_storm_costs_no_member_more_than_is_allowed(seed):
     assert "0 of 1 seeds failed" in simulate("--one-fault", "--first", seed, "--seeds", 1)
