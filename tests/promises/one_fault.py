@@ -174,7 +174,7 @@ class _Play:
                     fault.kind, site=fault.site * (not pilot), daemon=daemon, pilot=pilot, duration_s=duration_s
                 )
             except Refusal as refusal:
-                if refusal.code != "no_pilot":  # it has just ended
+                if "no pilot" not in str(refusal):  # it has just ended
                     raise
                 return
         self._undo_at_s = now_s() + fault.lasts_s
