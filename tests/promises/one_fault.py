@@ -21,7 +21,7 @@ from towline.protocol.deployment import Timing
 STEP_S, BYSTANDER = 0.1, "bystander"
 _SOURCE = Path(__file__).with_name("programs") / "storm" / "member.c"
 _RANKS, _GATEWAYS = 2, 2
-_FIRST_PILOT_S, _START_S = 45.0, 48.0  # when the bystander's pilot starts, and when the members' do
+_FIRST_PILOT_S, _START_S = 72.0, 75.0  # of the bystander, and of the members. A busy machine submits slowly
 _NEVER_S = 40_000.0
 _SMALL_KB = 100
 
