@@ -90,6 +90,10 @@ def _tokens(text: str) -> Iterator[tuple[bool, str]]:
             at = last.end() if last else len(text)
 
 
+def words_of_several_lines(text: str) -> Iterator[str]:
+    return (token for is_operator, token in _tokens(text) if not is_operator and "\n" in token)
+
+
 @dataclass
 class ShellWalk:
     """`read` gives the text of a file that is sourced, or None."""

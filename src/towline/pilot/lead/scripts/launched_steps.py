@@ -326,6 +326,8 @@ class LaunchedSteps:
             return self._release(live, _CANCELLED)
         step = self._placed[saved.number]
         await self._gang.own.files.flush()  # so that its ranks see what the script has written
+        if saved.words and saved.words.place == 1:
+            self.last.programs_before = max(await self._gang.ask_all(gang.CountPrograms(), int))
         if self._spec.queue and saved.words and saved.words.place == 1 and self.last.log_sizes is None:
             self.last.log_sizes = await sizes_of_logs(self._gang)
         async with self._around.between_cuts():

@@ -108,6 +108,20 @@ class _Doubts:
                 f"may be an earlier leg's: one script ran {programs} programs without MPI and without a launcher."
                 " In a batch script, start each with srun. Run tools in --before or --after"
             )
+        return await self._about_scripts_words() if last.launches and not self._in_a_step else None
+
+    async def _about_scripts_words(self) -> str | None:
+        """After its only step, which has not given the text."""
+        has_later_program = max(await self._nodes.ask_all(CountPrograms(), int)) > 0
+        model_may_follow = has_later_program and not any(each.has_model for each in self._last.ended)
+        if self._last.programs_before > 0 and not model_may_follow:
+            return (
+                "may be that of a program which the script ran before its step. Name the file that the model writes in"
+                " --success-file, or run that program in --before"
+            )
+        for line in await self.old_logs.lines_that_spell_it():
+            if any(await self._nodes.ask_all(Search(text=line, skips_traces=True), set[Printer])):
+                return f"may be only a copy of a script or a variable: the output has {line!r}. Do not print that"
         return None
 
 

@@ -97,6 +97,7 @@ class LastSteps(Record, omit_defaults=True):
     models: list[StepWords] = []  # the last two steps to end that had MPI
     legs: dict[str, list[StepWords]] = {}  # by likeness: the first to end and the last three, in the order of launch
     log_sizes: dict[str, int] | None = None  # at the first step of a queue's script: see `script_logs.py`
+    programs_before: int = 0  # that may be models, and that the script had started by its first step
 
     @property
     def deciding(self) -> list[StepWords]:

@@ -23,11 +23,13 @@ from towline.pilot.lead.success.archives import CannotUnpack, holds_log_with
 from towline.protocol.gang import ListReads, PlaceFiles
 from towline.protocol.levels import Since
 from towline.protocol.software import COPIES, SCRIPT_FILE
+from towline.shell.shell_walk import words_of_several_lines
 from towline.shell.shells import interpreter_of, shell_among
 from towline.store.tree import File, read_tree
 from towline.store.tree_content import StoredContent
 
 _BUFFER_BYTES = _SCRIPT_BYTES = 1 << 18
+_MOST_LINES = 16  # each costs a search of the output
 _STARTS_TRACING = re.compile(
     r"(\bset|sh|SHELL\}?\"?)( +[-+]\w+( +pipefail)?)* +-[a-zA-Z]*[xvXV]|xtrace|\b(set(opt)?|-o) +(verbose|echo)\b"
 )
@@ -130,13 +132,9 @@ class OldLogs:
     async def traces(self, *, in_a_step: bool) -> Literal["marked", "unmarked"] | None:
         """None unless the job's scripts and commands both spell the text out, and turn a shell's trace on.
 
-        `set -x` marks each line with a plus, unless PS4 is set. `set -v` and csh do not.
+        `set -x` marks a command's first line with a plus, unless PS4 is set. `set -v` and csh do not.
         """
-        spec, own = self._nodes.launch.spec, self._nodes.own
-        scripts = await asyncio.to_thread(list, filter(None, map(_shell_code, await self._all_given())))
-        scripts += await own.files.made_scripts(_SCRIPT_BYTES)
-        copy = own.context.run_dir / SCRIPT_FILE  # a batch script runs from there, as no input
-        batch = _shell_code(Given(SCRIPT_FILE, lambda: io.FileIO(copy.open(os.O_RDONLY))))
+        spec, (batch, scripts) = self._nodes.launch.spec, await self._scripts()
         is_its_own = in_a_step and "SHELLOPTS" not in batch and "SHELLOPTS" not in spec.env
         scripts.append(_OPENING.sub("", batch) if is_its_own else batch)
         commands = [" ".join(program.argv) for program in spec.programs]
@@ -147,7 +145,24 @@ class OldLogs:
         has_other_mark = (
             "PS4" in spec.env or "PS4" in code or any("csh" in each for each in (batch, *scripts, *commands))
         )
-        return "unmarked" if has_other_mark or re.search("[vVX]|echo", " ".join(starts)) else "marked"
+        long_words = (word for each in (*scripts, *commands) for word in words_of_several_lines(each))
+        is_unmarked = has_other_mark or re.search("[vVX]|echo", " ".join(starts))
+        return "unmarked" if is_unmarked or any(re.search(spelling, word) for word in long_words) else "marked"
+
+    async def lines_that_spell_it(self) -> list[str]:
+        """Of the job's scripts and variables, where they have more than the text."""
+        batch, scripts = await self._scripts()
+        variables = (f"{name}={value}" for name, value in self._nodes.launch.spec.env.items())
+        lines = (line.strip() for each in (batch, *scripts, *variables) for line in each.splitlines())
+        return list(dict.fromkeys(line for line in lines if self._text in line and line != self._text))[:_MOST_LINES]
+
+    async def _scripts(self) -> tuple[str, list[str]]:
+        """The batch script, and the others that the job has read or made."""
+        own = self._nodes.own
+        scripts = await asyncio.to_thread(list, filter(None, map(_shell_code, await self._all_given())))
+        scripts += await own.files.made_scripts(_SCRIPT_BYTES)
+        copy = own.context.run_dir / SCRIPT_FILE  # a batch script runs from there, as no input
+        return _shell_code(Given(SCRIPT_FILE, lambda: io.FileIO(copy.open(os.O_RDONLY)))), scripts
 
     async def _all_given(self) -> list[Given]:
         if self._given is None:

@@ -23,6 +23,7 @@ from towline.pilot.node.success.programs import has_bytes, may_be_a_model
 from towline.pilot.process import procfs
 from towline.protocol.levels import Since
 from towline.protocol.steps import MAIN
+from towline.shell.shells import shell_among
 
 _NEWS = struct.Struct("<2i")  # the process and one of the events below. A program's words follow
 _CHILD_HAS_ENDED, _MODEL_BEGINS, _PROGRAM_BEGINS, _STATIC_PROGRAM_BEGINS = range(4)
@@ -79,9 +80,12 @@ class ModelMarks:
                             await self._count_static(process, pid, words[0])
 
     async def _count_static(self, process: int, pid: int, path: str) -> None:
-        """Tools written in Go run beside many a model. So a static program counts only for legs: it is started again,
-        and the text is among its bytes.
+        """Tools written in Go run beside many a model. So a static program counts only for legs: a shell or a common
+        tool starts it again, and the text is among its bytes. Those include all of libc's messages.
         """
+        starter = os.path.basename(os.fsdecode(procfs.link(pid, "exe")))
+        if may_be_a_model([starter]) and not shell_among([starter]):
+            return
         place = re.sub(r"^/(dev|proc/self)/fd/", f"/proc/{pid}/fd/", os.path.join(f"/proc/{pid}/cwd", path))
         first = self._first_starts.setdefault((process, real := os.path.realpath(place)), pid)
         if first == pid or not (self._check and self._fence.may_read(os.fsencode(real))):
