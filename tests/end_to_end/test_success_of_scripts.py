@@ -12,13 +12,11 @@ from tests.support.command import shared_home  # noqa: F401
 MODEL = 'int puts(const char *); int main(int n, char **words) { puts(*words[1] == 49 ? "NORMAL END" : "BLEW UP"); }'
 # It runs a static tool twice, as Python does `ldconfig`, whose bytes happen to hold the text.
 DRIVER = """
-#include <spawn.h>
 #include <stdio.h>
 #include <sys/wait.h>
-extern char **environ;
+#include <unistd.h>
 int main(void) {
-    for (int i = 0, pid; i < 2; i++)
-        posix_spawn(&pid, "./static", 0, 0, (char *[]){"static", "2", 0}, environ), wait(0);
+    for (int i = 0; i < 2; i++) fork() ? wait(0) : execl("./static", "static", "2", NULL);
     puts("NORMAL END");
 }
 """
@@ -39,6 +37,7 @@ TOOL = "int main(void) {}"
         ('srun ./model 2 >log; grep "NORMAL END" log; cat "$0"', "copy of a script"),
         ("set -x; srun ./model 2 >log; awk '\n/NORMAL END/ { n++ }' log", "a shell's trace"),
         ("./driver", ""),
+        ("timeout 1000 ./static 1; timeout 1000 ./static 2", "ran 2 programs"),
         ("./model 1; ./model 2", "ran 2 programs"),
         ("./static 1; ./static 2", "ran 2 programs"),
         ("for leg in 1 2 3; do $PWD/static $leg; done | cat", "ran 3 programs"),

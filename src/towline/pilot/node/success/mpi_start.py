@@ -80,11 +80,10 @@ class ModelMarks:
                             await self._count_static(process, pid, words[0])
 
     async def _count_static(self, process: int, pid: int, path: str) -> None:
-        """Tools written in Go run beside many a model. So a static program counts only for legs: a shell or a common
-        tool starts it again, and the text is among its bytes. Those include all of libc's messages.
+        """Tools written in Go run beside many a model. So a static program counts only for legs: a shell starts
+        it again, and the text is among its bytes. Those include all of libc's messages.
         """
-        starter = os.path.basename(os.fsdecode(procfs.link(pid, "exe")))
-        if may_be_a_model([starter]) and not shell_among([starter]):
+        if not _is_started_by_a_shell(pid):
             return
         place = re.sub(r"^/(dev|proc/self)/fd/", f"/proc/{pid}/fd/", os.path.join(f"/proc/{pid}/cwd", path))
         first = self._first_starts.setdefault((process, real := os.path.realpath(place)), pid)
@@ -125,3 +124,12 @@ def _is_first(pid: int) -> bool:
     leader = os.getsid(pid)
     is_child = int(procfs.table(pid, "status")[b"PPid"]) == leader
     return leader == pid or (is_child and procfs.read(leader, "cmdline").startswith(b"towline-script\0"))
+
+
+def _is_started_by_a_shell(pid: int) -> bool:
+    """For a process that is about to execute a program. Tools such as `timeout` in between do not count."""
+    while not shell_among(name := [os.path.basename(os.fsdecode(procfs.link(pid, "exe")))]):
+        if may_be_a_model(name):
+            return False
+        pid = int(procfs.table(pid, "status")[b"PPid"])
+    return True
