@@ -16,3 +16,16 @@ The model that made [the change](../cut-first-and-keep-the-ranks.md) also change
 
 The scheduler's simulator was changed too. It sent a job's undelivered output twice if a later cut overtook an earlier one's copy, where real stores send each chunk once.
 `test_delivered_output_may_exceed_the_quota_and_crosses_the_link_once` showed that, and is unchanged.
+
+## Made strict again
+
+[A second reading](second-reading-since-27477069.md) found three of the changed tests loosened. They are now as follows, and none showed a fault of the product.
+
+| Test | Now |
+|---|---|
+| `test_early_launches.py`: the lost cut and the new leader | Each fault strikes both while the old ranks are parked and after their stop. The early ranks never act. Parked ranks are cut again, so the job resumes from checkpoint 2 after the loss and from 3 under the new leader, and repeats nothing. After the stop it resumes from 1 and from 2, as before. |
+| `test_early_launches.py`: the build that runs early ranks whatever counted | It meets both timings too. The checker was expected to catch it at both, but does so only after the stop: a second cut of parked ranks holds the same state as the lost one. There the build shows by the early ranks' acts, which the test of the lost cut forbids. |
+| `test_order.py`: departures are brought forward, and a job that left too early runs on | Each also has a form with `LONGEST_LEAD_S` unpatched, in which first cuts report the slow rate. The job that leaves early must have had a first cut, and must take both cuts again after it has run on. |
+| `test_silent_sites.py`: a store server is away with the agent | The stub that kept the site from granting pilots ([its reason](refusing-servers.md)) is gone, since the test passes without it. It is as at `27477069`. |
+
+In both forms, the job that left too early also runs on if the storage stays slow. So neither test shows that the recovery is the cause.

@@ -33,3 +33,5 @@ Files that only gained tests are not listed. No seed was changed, and no time li
 | `client/test_pins.py`, `test_rivals.py`, `test_workflow_queue.py`, `test_workflow_restores.py`; `end_to_end/test_stuck_and_crashed.py`; `pilot/test_lead_checkpoints.py`; `store/hardware.py`, `test_streams.py`, `test_disk_errors.py`, `test_ownership.py`; `support/rig.py` | New names, and new fields of stubs | As strict |
 | `end_to_end/test_cells.py`: the cells in a status | It compares two fields of a record that has grown. | As strict |
 | `fabric/test_cells.py`: a change to a node's own disk | The cause is `PrefersWholeCells`. | Follows `docs/cells.md`. A job whose cells fit no nodes now goes on with a warning, where it failed. |
+
+The tests of the first three rows have since been [made strict again](known-ends.md#made-strict-again): the faults also strike while the ranks are parked, both tests of the order also run at the real `LONGEST_LEAD_S`, and the stub is gone.

@@ -67,30 +67,54 @@ def test_they_run_once_it_counts_and_not_before():
     assert scene.status(job).incarnations[-1].resumed_from == 2
 
 
-def lose_the_cut():
+def filled_while_the_old_ranks_are(old_ranks):
     scene, job, early = filled_before_its_cut_counts()
-    scene.until(lambda: not scene.record(job).is_live)  # or the parked ranks would be cut again
+    if old_ranks == "stopped":
+        scene.until(lambda: not scene.record(job).is_live)
+    assert scene.record(job).is_live == (old_ranks == "parked")
+    return scene, job, early
+
+
+def lose_the_cut(old_ranks):
+    scene, job, early = filled_while_the_old_ranks_are(old_ranks)
     scene.destroy(early.launch.resume.root)
     scene.hold_back_counts = False
     scene.settle()
     return scene, job, early
 
 
-def test_they_never_run_if_it_is_lost():
-    scene, job, early = lose_the_cut()
-    assert early.acts == 0 and scene.status(job).incarnations[1].resumed_from == 1
+def resumptions(scene, job):
+    return [each.resumed_from for each in scene.status(job).incarnations]
 
 
-def test_a_new_leader_knows_nothing_of_them_and_they_are_given_up():
-    scene, job, early = filled_before_its_cut_counts()
-    scene.until(lambda: not scene.record(job).is_live)  # or the new leader would cut the parked ranks again
+def repeats_work(scene):
+    """Each of the four ranks acts twice in each of its 150 steps."""
+    return sum(gang.acts for gang in scene.gangs) != 4 * 2 * 150
+
+
+@pytest.mark.parametrize(("old_ranks", "checkpoint"), [("parked", 2), ("stopped", 1)])
+def test_they_never_run_if_it_is_lost(old_ranks, checkpoint):
+    """Parked ranks are cut again, so their work is kept."""
+    scene, job, early = lose_the_cut(old_ranks)
+    assert early.acts == 0 and resumptions(scene, job) == [None, checkpoint]
+    assert scene.gangs[-1].launch.resume.root != early.launch.resume.root
+    assert repeats_work(scene) == (old_ranks == "stopped")
+
+
+@pytest.mark.parametrize(("old_ranks", "checkpoint"), [("parked", 3), ("stopped", 2)])
+def test_a_new_leader_knows_nothing_of_them_and_they_are_given_up(old_ranks, checkpoint):
+    """The inherited cut counts in both cases. Parked ranks are also cut again."""
+    scene, job, early = filled_while_the_old_ranks_are(old_ranks)
     scene.elect(force=True)
     scene.hold_back_counts = False
     scene.settle()
-    assert early.acts == 0 and scene.status(job).incarnations[1].resumed_from == 2
+    assert early.acts == 0 and resumptions(scene, job) == [None, checkpoint]
+    assert (scene.gangs[-1].launch.resume.root == early.launch.resume.root) == (old_ranks == "stopped")
+    assert not repeats_work(scene)
 
 
-def test_the_checker_catches_a_build_that_runs_them_whatever_counted(monkeypatch):
+@pytest.fixture
+def runs_them_whatever_counted(monkeypatch):
     monkeypatch.setattr(
         EarlyLaunches, "conclude", lambda self, job, *_: getattr(self._early.pop(job.id, 0), "name", "")
     )
@@ -106,8 +130,17 @@ def test_the_checker_catches_a_build_that_runs_them_whatever_counted(monkeypatch
         "prepare",
         lambda self, job, plan, real=EarlyLaunches.prepare: job.id in self or real(self, job, plan),
     )
+
+
+def test_the_checker_catches_a_build_that_runs_them_whatever_counted(runs_them_whatever_counted):
     with pytest.raises(Breach, match="did not resume from the checkpoint that counts"):
-        lose_the_cut()
+        lose_the_cut("stopped")
+
+
+def test_that_build_shows_only_by_their_acts_if_the_old_ranks_were_parked(runs_them_whatever_counted):
+    """The second cut of parked ranks holds the same state as the lost one, so the checker has nothing to object to."""
+    scene, job, early = lose_the_cut("parked")
+    assert early.acts and scene.gangs[-1] is early and resumptions(scene, job) == [None, 2]
 
 
 def test_the_checker_catches_a_build_that_leases_them_early(monkeypatch):

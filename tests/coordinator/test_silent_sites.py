@@ -67,7 +67,6 @@ def test_a_cut_is_still_waited_for_if_a_store_server_is_away_with_the_agent():
     scene.ask(api.Drain(site="a", draining=True))
     job = running_with_an_uncopied_cut(scene, "a")
     scene.wait(120)
-    scene.queues["b"]._start = lambda _: None  # or a new pilot may come before the agent has been stopped
     scene.kill_pilots()
     scene.until(lambda: not scene.record(job).holds_slots)
     stop_agent(scene, "b")

@@ -17,6 +17,8 @@ GB = 10**9
 class Scene(Bench):
     """Jobs of 10 GB run at `a`, each on the pilot of its own name. A write takes 10 s. No site grants another pilot."""
 
+    store_s = 10  # what a cut reports if its ranks run on
+
     def __init__(self, jobs, ends_in_s=None, **job):
         super().__init__(**{name: site(node_limit=20, notice_s=200) for name in "abc"})
         for name in jobs:
@@ -28,7 +30,7 @@ class Scene(Bench):
         if isinstance(order, RequestPilot):
             return ended(order.site, order.pilot, "refused")
         if isinstance(order, CutJob) and not order.stay_parked:
-            return stored(order)
+            return stored(order, self.store_s)
 
     def run(self, seconds, *news):
         for event in news:
@@ -192,6 +194,23 @@ def test_departures_are_brought_forward_when_the_storage_slows(bytes_s, one_cut_
     assert bool({cut.job for cut in parked(orders)} - set("12")) == (bytes_s < GB)
 
 
+def near_their_ends_with_storage_at(bytes_s):
+    """Two jobs under notice show the rate, and the others' first cuts take as long as one write does at that rate."""
+    scene = Scene("12345678", ends_in_s=2000)
+    scene.run(1400)
+    scene.store_s = 10 * GB / bytes_s
+    scene.run(0, *(scene.running("a", job, ends_in_s=30, warned=True) for job in "12"))
+    return scene, [cut for cut in only(CutJob, scene.write_at("12", bytes_s, 15)) if cut.job not in "12"]
+
+
+@pytest.mark.parametrize("bytes_s", [GB, GB / 5])
+def test_departures_behind_first_cuts_are_brought_forward_when_the_storage_slows(bytes_s):
+    _, cuts = near_their_ends_with_storage_at(bytes_s)
+    assert bool(parked(cuts)) == (bytes_s < GB)
+    for last in parked(cuts):
+        assert [cut.stay_parked for cut in cuts if cut.job == last.job] == [False, True]
+
+
 def test_a_write_that_has_no_rate_yet_is_not_taken_for_a_sign_of_full_storage():
     scene = Scene("12345678", ends_in_s=2000)
     scene.run(1400)
@@ -213,6 +232,18 @@ def test_a_job_that_left_too_early_runs_on_once_the_storage_has_recovered(one_cu
     orders = scene.run(100, stored(early))
     assert only(UnparkJob, orders) == [UnparkJob(job=early.job)] and not only(StopJob, orders)
     assert early.job in [cut.job for cut in parked(scene.run(400))], "it is cut again in time"
+
+
+def test_a_job_that_left_too_early_behind_a_first_cut_runs_on_once_the_storage_has_recovered():
+    scene, cuts = near_their_ends_with_storage_at(GB / 5)
+    early = parked(cuts)[0]
+    assert [cut.stay_parked for cut in cuts if cut.job == early.job] == [False, True]
+    scene.store_s = 10
+    scene.write_at(early.job + "12", GB, 10)
+    orders = scene.run(100, stored(early))
+    assert only(UnparkJob, orders) == [UnparkJob(job=early.job)] and not only(StopJob, orders)
+    again = [cut for cut in only(CutJob, scene.run(400)) if cut.job == early.job]
+    assert [cut.stay_parked for cut in again] == [False, True], "it takes both cuts again in time"
 
 
 @pytest.mark.parametrize("slots_after_s", [50, None])
