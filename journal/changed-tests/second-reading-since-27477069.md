@@ -1,14 +1,14 @@
 # A second reading of the tests that changed since `27477069`
 
-A model that wrote none of these changes read the diff of every test file that existed at `27477069`, up to `de91ecb4`. The verdicts are model-labelled.
+A model that wrote none of these changes read the diff of every test file that existed at `27477069`, up to `3dcc2f0a`. The verdicts are model-labelled.
 Files that only gained tests are not listed. No seed was changed, and no time limit was raised. Where a row says so, the earlier test was run against the new code.
 
 | Test | Change | Verdict |
 |---|---|---|
-| `coordinator/test_early_launches.py`: a lost cut, a new leader, and the broken build beside them | The fault waits for the old ranks' stop. | **Loosened in timing.** No test has these faults while the ranks are parked and an early launch is filled, which is now the usual state. At the earlier timing the early ranks still never act, and the job resumes from a later checkpoint than was asserted. |
-| `scheduler/test_order.py`: departures are brought forward, and a job that left too early runs on | They patch `LONGEST_LEAD_S` to 0. | **Loosened in workload.** The assertions stand, but only for jobs with one cut. Both fail without the patch. A new test covers first cuts that are brought forward, but none has a job run on after a first cut and a last one that came too early. |
-| `coordinator/test_silent_sites.py`: a store server is away with the agent | The site grants no pilot from the kill on. | **Loosened in workload,** a little. The stub is never undone, though the reason for it ends with the agent's stop. The earlier test passes unchanged. |
-| `pilot/test_success_after_mpi_init.py`: a script with steps cannot give the text | After an only step, it can. Three unsound scripts are new. | Follows `docs/jobs.md`. But the new rule passes `./prep >prep.log; srun ./model >model.log; tail *.log` when only `prep` gave the text, which no test has and the earlier rule failed. |
+| `coordinator/test_early_launches.py`: a lost cut, a new leader, and the broken build beside them | The fault waits for the old ranks' stop. | **It was loosened in timing:** no test had these faults while the ranks were parked. Since `3dcc2f0a` both timings are tried, with more assertions, so it is stricter. |
+| `scheduler/test_order.py`: departures are brought forward, and a job that left too early runs on | They patch `LONGEST_LEAD_S` to 0. | **They were loosened in workload:** both fail without the patch. Since `3dcc2f0a` each has a twin at the real setting, so they are as strict. |
+| `coordinator/test_silent_sites.py`: a store server is away with the agent | The site grants no pilot from the kill on. | **It was loosened in workload,** though the earlier test passed unchanged. `3dcc2f0a` has put that back. |
+| `pilot/test_success_after_mpi_init.py`: a script with steps cannot give the text | After an only step, it can. Three unsound scripts are new. | Follows `docs/jobs.md`. But the new rule passed wrong results that the earlier one failed, and `6251f801` mends most. One is left: `./prep >prep.log; srun ./model >model.log; ./plot; tail *.log`, where only `prep` gives the text and `model` has no MPI. |
 | `cli/test_success_files.py`: the trace of a script | Another message | As strict. The job still fails. |
 | `end_to_end/test_stale_names.py`: Perl's `<in/*>` | Another job's file now gives a note. | Follows `docs/workflows.md`. The failure is kept for the user's file, and for a writer that had ended. The note is asserted. |
 | `known_issues/cases/poll-after-fetches-in-order-fails-legs` | Removed for a test in `test_stand_ins.py` | As strict in its assertions. The test submits the second job after the first fetch, and the case did so before. The case passes too. |
@@ -35,3 +35,4 @@ Files that only gained tests are not listed. No seed was changed, and no time li
 | `fabric/test_cells.py`: a change to a node's own disk | The cause is `PrefersWholeCells`. | Follows `docs/cells.md`. A job whose cells fit no nodes now goes on with a warning, where it failed. |
 
 The tests of the first three rows have since been [made strict again](known-ends.md#made-strict-again): the faults also strike while the ranks are parked, both tests of the order also run at the real `LONGEST_LEAD_S`, and the stub is gone.
+| `simulation/`, for one fault in a storm | Rates, larger images, queue waits and the silence can be set. A pack is laid out as a real one. | As strict. The defaults are as they were. |
