@@ -31,6 +31,8 @@ Redone work is counted in steps, so a busy machine cannot add to it. Standstills
 ## Wrong guesses of the judge
 
 - It blamed 27477069 for slots that idled 50 and 61 s. The members were waiting for their copies: the count was seen half a second after the restart, and so was missed. A test now has that case.
+- An aimed fault never struck if a notice parked a member at once, since its last step then came just before the storm. One run of seed 873 passed so, and some of the simulated seeds below may have.
+  A fault that misses is still not marked in a seed's line.
 - The simulated pack did not pad large chunks to pages as a real one does. No simulated chunk had been large before.
 
 ## What it does not judge
@@ -43,25 +45,28 @@ Redone work is counted in steps, so a busy machine cannot add to it. Standstills
 
 All ran on a machine of 32 cores at a load of 60 to 250. Figures are the worst member's, beside what is allowed.
 
-**On real processes,** 27477069 broke a rule in 2 of 12 seeds. Most were picked for a host that is lost near a last cut, and the first six ran before members were given a first checkpoint.
+**On real processes,** 27477069 broke a rule in 2 of 12 seeds. Most were picked for a host that is lost near a last cut, and five ran before members were given a first checkpoint.
 
 | Seed | Fault | 27477069 | With parked ranks |
 |---|---|---|---|
 | 376 | A host of the members' site is lost for good, 18 s into a notice of 40 | **Redid 96 s of 40, which was all its work,** and stood for 130 s | Redid 12 s, and stood for 62 |
 | 811 | The same, in a notice of 60 | **The bystander was moved, and redid 14 s** | Redid nothing, and stood for 92 s of 160 |
+| 873 | The same, 9 s into a notice of 30 | Redid nothing | **Redid 88 s of 30, which was all its work** |
 | 38 | The same for a minute, 10 s before a wall limit | Waited for the host, and stood for 80 s | Redid 29 s of 54, and stood for 65 |
 | 25 | A server is killed for a minute | Stood for 76 s | Stood for 45 s |
 | 35 | A host is lost for a minute | Stood for 97 s | Stood for 97 s |
 | 30 | A server freezes for good | Stood for 114 s | Stood for 103 s |
 | 6 | A host is lost for a minute, 17 s into a notice of 60 | Not run | **Stood for 322 s of 271,** when the run was ended |
 
-With parked ranks, seeds 3, 116, 201, 202, 204, 205 and 206 passed too. So 13 of 14 did.
+With parked ranks, seeds 3, 116, 201, 202, 204, 205 and 206 passed too. So 13 of 15 did.
+Those runs came before the lead watched the servers that hold its parked cut. With that, seed 376 redid nothing, and so did seed 873 in both runs in which its fault struck.
 
 **In the simulation,** 46 of the first 47 seeds passed with parked ranks. The code before them failed seeds 3 and 6 of the first 8. In seed 6, which is in CI, a member redid 118 s of 60.
 
-### Breaches that are open
+### Breaches
 
-- **Simulated seed 3.** The disk of a server that holds parts of the last cuts hangs, while the ranks are parked. The coordinator knows that 8 s later, and 18 s before it stops them, but does not ask for those cuts again.
-  The worst member stood for 168 s of 138. The likely cause is that only a holder which misses a probe counts as gone. In the lab that seed hangs only the reads, and passed.
-- **Seed 6 in the lab,** seen once, at a load of 200. After the loss, the copies of four members waited over 200 s for fetches from one sound host, whose card carries 0.8 MB/s.
+- **Simulated seed 3, since mended.** The disk of a server that holds parts of the last cuts hangs, while the ranks are parked. The coordinator knows that 8 s later, and 18 s before it stops them, but does not ask for those cuts again.
+  The worst member stood for 168 s of 138. Only a holder which missed a probe counted as gone. In the lab that seed hangs only the reads, and passed.
+- **Seed 873 in the lab, since mended.** The coordinator learnt of a silent loss only after the pilots had ended, so the parked ranks were not cut again.
+- **Seed 6 in the lab, which is open.** It was seen once, at a load of 200. After the loss, the copies of four members waited over 200 s for fetches from one sound host, whose card carries 0.8 MB/s.
   The guess is that two dealers' fetches and their repeats shared that card until each was given up. The simulation passes that seed.

@@ -159,7 +159,8 @@ class Fuse:
     """Tells when a fault is due. Times are seconds since the storm began."""
 
     def __init__(self, storm, fault):
-        self._fault, self._armed_s = fault, -_EARLIEST_LEAVE_S if storm.end == "wall" else 0.0
+        # A member that a notice parks at once has made its last step just before that.
+        self._fault, self._armed_s = fault, -_EARLIEST_LEAVE_S if storm.end == "wall" else -_PARKED_S
         self._due_s = fault.after_s if fault and not fault.is_aimed else math.inf
 
     def take_if_due(self, now_s, last_steps_s):

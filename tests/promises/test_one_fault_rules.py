@@ -109,5 +109,10 @@ def test_an_aimed_fault_strikes_once_and_after_the_first_last_cut():
     assert list(filter(None, struck)) == [replace(EARLY, after_s=28)]
 
 
+def test_a_member_that_is_parked_at_once_lights_the_fuse():
+    fuse = Fuse(STORM, replace(EARLY, is_aimed=True))
+    assert any(fuse.take_if_due(now_s, [now_s, -0.1]) for now_s in range(60))
+
+
 def test_every_drawn_storm_can_be_copied_within_half_its_lead_without_one_host():
     assert all(storm.pass_s(lost_hosts=1) < storm.lead_s / 2 for storm, _ in map(draw, range(500)))
