@@ -225,6 +225,20 @@ def test_a_cut_whose_store_is_heard_after_its_agent_is_sent_to_one_other_site(mo
     assert {"a"} in asked and not any({"a", "c"} <= sites for sites in asked)
 
 
+@pytest.mark.parametrize("seed", range(2, 10))
+def test_a_source_that_returns_between_two_probes_keeps_its_place(seed):
+    scene = Scene(compute="b", seed=seed)
+    job = scene.submit(ranks=4, steps=200, checkpoint_every_s=10_000)
+    scene.until(lambda: scene.gangs and scene.gangs[0].steps >= 20)
+    scene.faults.strike("site_cut_off", "b", 40)
+    for allocation in scene.queues["b"].running:
+        scene.queues["b"].preempt(allocation, "preempted", TIMING.lease_s)
+    scene.wait(35)
+    scene.faults.strike("storage_down", "b", 20)
+    scene.until(lambda: scene.record(job).checkpoints)
+    assert "b" in scene.record(job).checkpoints[0].sites
+
+
 def test_a_cut_that_nodes_take_by_themselves_has_a_deadline_and_a_worth(monkeypatch):
     writes = []
     watch_requests(monkeypatch, lambda _, each: isinstance(each, Put) and each.hold.epoch and writes.append(each))

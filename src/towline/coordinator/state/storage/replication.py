@@ -97,6 +97,7 @@ class Copying:
     idle: dict[str, Stopwatch] = field(default_factory=dict)  # by site: since its try has last shown a sign of life
     stalls: int = 0  # the tries that were given up for showing none
     outdated: set[int] = field(default_factory=set)  # the tickets of tries whose success no longer proves anything
+    has_missed_source: bool = False  # another site's try has failed while the cut's source was out of reach
     is_queued: bool = False  # it waits for its turn at a site
     is_repair: bool = False
     is_standby: bool = False  # a repair of a root that nobody doubts
@@ -426,6 +427,8 @@ class Replication:
             copying.failures.pop(site, None)
         elif not isinstance(result, StoreError):
             copying.size_bytes = result
+            if site not in copying.sources:
+                self._try_returned_source(copying)
             copying.done.append(site)
             self.storage[site].arrived.add(copying.root)
             copying.failures.pop(site, None)
@@ -438,6 +441,7 @@ class Replication:
             copying.queued_at.add(site)
         else:
             copying.failures[site] = (self._context.now_s, result)
+            copying.has_missed_source |= result.code == "unreachable" and self._awaits_source(copying)
             if result.code == "too_large":
                 self._await_room(copying, site)
         copying.outdated.discard(ticket)
@@ -521,6 +525,11 @@ class Replication:
         source = copying.sources[0]
         has_refused = source in copying.failures and copying.failures[source][1].code != "unreachable"
         return source in copying.targets[: self._needed] and not has_refused and self._needed > 1
+
+    def _try_returned_source(self, copying: Copying) -> None:
+        """A site that has got the cut at last shows that its source is back, perhaps before a probe does."""
+        if copying.has_missed_source and self._awaits_source(copying):
+            self._try(copying, copying.sources[0])
 
     def _is_being_replaced(self, copying: Copying, site: str) -> bool:
         """Such a site's word would end the repair, and the next survey would begin it again."""
