@@ -222,3 +222,19 @@ def test_a_pause_neither_ends_a_silence_nor_counts_in_it(pause):
     status = scene.status(job)
     assert status.last_output.age_s > 100 and status.spent.work_s < 70
     assert status.last_output.silent_s == pytest.approx(status.spent.work_s - 10, abs=2)
+
+
+def test_a_jobs_times_do_not_fall_back_while_a_change_to_it_is_being_committed():
+    scene = Scene()
+    job = running(scene)
+    report(scene, job, orders.LastPrinted, line=PrintedLine(scene.record(job).incarnation.started_at, "step 12"))
+    scene.ask(api.Steer(action="checkpoint", ids=[job]))
+    scene.wait(40)
+    scene.status(job)
+    state = scene.find_leader(None).state
+    settled = state.committed_statuses._status(job)
+    state.context.touch(job)
+    shown = state.committed_statuses._status(job)
+    assert not state.committed_statuses.is_settled(job) and settled.spent.work_s > 30
+    for part, name in [("spent", "age_s"), ("spent", "work_s"), ("last_output", "age_s"), ("last_output", "silent_s")]:
+        assert getattr(getattr(shown, part), name) == pytest.approx(getattr(getattr(settled, part), name), abs=0.01)

@@ -19,6 +19,7 @@ from msgspec.structs import replace
 from towline.coordinator.state.catalog import Label, Numbers, number_of
 from towline.coordinator.state.context import Context
 from towline.coordinator.state.instructions import Batch
+from towline.coordinator.state.machine.timesheets import spent_later
 from towline.coordinator.state.nodes.agents import CLOCK_DRIFT
 from towline.coordinator.state.records import Job
 from towline.coordinator.state.removals import end_of, newest_removed
@@ -39,13 +40,29 @@ _SKIPS_PER_STATUS = 50  # passing over so many archived jobs takes about as long
 WITHHELD = Withheld()
 
 
+@dataclass(slots=True)
+class _Described:
+    status: JobStatus
+    at_s: float
+
+    def aged(self, now_s: float) -> JobStatus:
+        """It may be as old as the job's last change, and the job's times have run on since."""
+        status, more_s = self.status, now_s - self.at_s
+        if status.spent is None or status.ended_at is not None:
+            return status
+        spent, line = spent_later(status.spent, more_s, status.slowdown or 1.0), status.last_output
+        if line:
+            line = replace(line, age_s=line.age_s + more_s, silent_s=line.silent_s + spent.work_s - status.spent.work_s)
+        return replace(status, spent=spent, last_output=line)
+
+
 @dataclass
 class _Withheld:
     """A promise, and the job's status as it last stood before the next one."""
 
     revision: int
     since_s: float
-    status: JobStatus | None
+    status: _Described | None
 
 
 class CommittedStatuses:
@@ -55,7 +72,7 @@ class CommittedStatuses:
         self._sequence = 0
         self._postings = 0
         self._withheld: dict[JobId, list[_Withheld]] = {}  # oldest first
-        self._statuses: dict[JobId, JobStatus] = {}
+        self._statuses: dict[JobId, _Described] = {}
         self._may_be_needless: dict[JobId, None] = {}  # of `_statuses`
         self._changed_in: dict[JobId, int] = {}  # the posting
         self._forgotten_in = 0  # the newest posting of those that `_changed_in` no longer has
@@ -66,22 +83,24 @@ class CommittedStatuses:
 
     def _remember(self, job: Job) -> None:
         if job.id not in self._statuses and number_of(job.id) in self._catalog.all:
-            self._statuses[job.id], self._may_be_needless[job.id] = self._views.jobs.status(job), None
+            self._statuses[job.id] = _Described(self._views.jobs.status(job), self._context.now_s)
+            self._may_be_needless[job.id] = None
 
     def draft(self, batch: Batch) -> None:
-        jobs = self._context.tables.jobs
+        jobs, batch.drafted_s = self._context.tables.jobs, self._context.now_s
         batch.statuses = {
             name: self._views.jobs.status(jobs[name]) if name in jobs else None for name in batch.statuses
         }
 
     def publish(self, batch: Batch) -> None:
         self._sequence = batch.sequence
-        for name, status in batch.statuses.items():
+        statuses = {name: _Described(each, batch.drafted_s) if each else None for name, each in batch.statuses.items()}
+        for name, status in statuses.items():
             if name in batch.promised_jobs:
                 self._withheld.setdefault(name, []).append(_Withheld(batch.revision, self._context.now_s, None))
             if name in self._withheld:
                 self._withheld[name][-1].status = status
-        self._post({name: status for name, status in batch.statuses.items() if name not in self._withheld})
+        self._post({name: status for name, status in statuses.items() if name not in self._withheld})
         names, self._may_be_needless = self._may_be_needless, {}
         for name in names:  # one that is not settled is posted again
             if self.is_settled(name) and name not in self._context.tables.index.begun:
@@ -166,12 +185,13 @@ class CommittedStatuses:
 
     def _status(self, name: JobId) -> JobStatus | None:
         """A job with nothing uncommitted is described afresh, since its reason may change with no commit."""
-        context, status = self._context, self._statuses.get(name)
-        if status and (withheld := self._withheld.get(name)):
+        context, kept = self._context, self._statuses.get(name)
+        if kept and (withheld := self._withheld.get(name)):
+            status = kept.aged(context.now_s)
             is_stuck = context.now_s > withheld[0].since_s + context.timing.mirror_wait_s
             return replace(status, cause=WITHHELD, reason=str(WITHHELD)) if is_stuck else status
-        job = context.tables.jobs.get(name) if status is None or self.is_settled(name) else None
-        return self._views.jobs.status(job) if job else status
+        job = context.tables.jobs.get(name) if kept is None or self.is_settled(name) else None
+        return self._views.jobs.status(job) if job else (kept.aged(context.now_s) if kept else None)
 
     def page(self, who: Identity, request: api.GetJobs) -> Turns[list[JobStatus]]:
         """All of a user's statuses may be more than a message holds."""
@@ -232,18 +252,18 @@ class CommittedStatuses:
             return None
         return names if request.ids else []
 
-    def _post(self, statuses: dict[JobId, JobStatus | None]) -> None:
+    def _post(self, statuses: dict[JobId, _Described | None]) -> None:
         self._postings += 1
         for name, status in statuses.items():
             if status:
                 if name not in self._statuses:
-                    self._catalog.add(_label(status))
+                    self._catalog.add(_label(status.status))
                 self._statuses[name], self._changed_in[name], self._may_be_needless[name] = status, self._postings, None
                 continue
             self._context.changed_in.pop(name, None)
             self._changed_in.pop(name, None)
             if removed := self._statuses.pop(name, None):
-                self._catalog.discard(_label(removed))
+                self._catalog.discard(_label(removed.status))
 
 
 def _label(job: JobStatus) -> Label:

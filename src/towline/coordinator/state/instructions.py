@@ -205,3 +205,4 @@ class Batch:
     promised: int = 0  # the newest revision, up to its own, that holds a promise
     promised_jobs: Collection[JobId] = ()  # the jobs about which the batch makes a promise
     must_replicate: bool = False  # even with no new promise, the state waits to hear that it is replicated
+    drafted_s: float = 0.0  # when `statuses` were described

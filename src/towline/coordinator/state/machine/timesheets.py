@@ -34,6 +34,18 @@ def spent(job: Job, spec: JobSpec, until_at: float, *, has_ended: bool) -> TimeS
     )
 
 
+def spent_later(before: TimeSpent, more_s: float, slowdown: float) -> TimeSpent:
+    """As it stands `more_s` later, if the job's time has gone to the same use meanwhile."""
+    if before.now is None:
+        return before
+    work_s = more_s / max(slowdown, 1.0) if before.now == "work" else 0.0
+    cause: LostTo = "spanning" if before.now == "work" else before.now
+    lost_s = before.lost_s.copy()
+    if more_s > work_s:
+        lost_s[cause] = lost_s.get(cause, 0.0) + more_s - work_s
+    return TimeSpent(before.age_s + more_s, before.work_s + work_s, lost_s, before.now, before.now_for_s + more_s)
+
+
 def moves(job: Job) -> int:
     if job.timesheet:
         return job.timesheet.moves
