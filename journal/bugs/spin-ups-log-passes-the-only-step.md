@@ -6,3 +6,5 @@
 The first try doubted them always, and failed `./tool; srun touch grid; ./model`, whose serial model follows the step. So a later program is let speak if the step had no MPI. `./prep; srun ./model && echo OK` fails with the remedy, as it did under `27477069`.
 
 Test: `tests/end_to_end/test_success_of_scripts.py`, the row that expects "ran before its step".
+
+That exception was [too wide](later-tool-lifts-doubt-about-spin-ups-log.md).

@@ -36,6 +36,7 @@ TOOL = "int main(void) {}"
         ("./model 1 >prep.log; srun ./model 2 >model.log; tail *.log", "ran before its step"),
         ('srun ./model 2 >log; grep "NORMAL END" log; cat "$0"', "copy of a script"),
         ("set -x; srun ./model 2 >log; awk '\n/NORMAL END/ { n++ }' log", "a shell's trace"),
+        ("./model 1 >prep.log; srun ./model 2 >model.log; ./model 2; tail *.log", "ran before its step"),
         ("./driver", ""),
         ("timeout 1000 ./static 1; timeout 1000 ./static 2", "ran 2 programs"),
         ("./model 1; ./model 2", "ran 2 programs"),
