@@ -103,6 +103,27 @@ def test_a_gather_over_a_scripts_node_is_whole_or_fails_by_name(lab, tmp_path, s
     assert lines == ["0 1 : 0.txt 1.txt", "2 3 : 2.txt 3.txt"], status["reason"]
 
 
+STAGE = """
+meet() { touch $1$SLURM_PROCID; until [ $(ls $1* | wc -l) = $SLURM_NTASKS ]; do sleep 0.05; done; }
+[ $SLURM_PROCID != 0 ] || echo staged > /dev/shm/$1; meet first
+[ $LOCAL != 0 ] || [ -e /dev/shm/$1 ] || echo staged > /dev/shm/$1; meet all
+cat /dev/shm/$1 2>/dev/null || echo default; meet read
+"""
+
+
+@pytest.mark.parametrize("site", ["wide", "pair"])
+def test_a_cell_that_misses_what_local_id_0_has_staged_fails_unless_it_makes_its_own(lab, tmp_path, site):
+    def staged_by(variable):
+        (tmp_path / "stage").write_text(STAGE.replace("$LOCAL", variable))
+        job = script(tmp_path, "-n 4", f"sh stage {tmp_path.name}")
+        return ended(lab, tmp_path, "--site", site, "--ranks-per-cell", 2, job)
+
+    status, _, _ = staged_by("$SLURM_LOCALID")
+    assert status["state"] == "failed" and "a node that has several cells" in status["reason"]
+    status, lines, _ = staged_by("$MPI_LOCALRANKID")
+    assert lines == ["staged"] * 4 and status["state"] == "completed", status["reason"]
+
+
 def test_sharing_that_was_not_foreseen_makes_the_cells_whole(lab, tmp_path):
     (tmp_path / "share").write_text(UNFORESEEN)
     job = script(tmp_path, "-N 2 --ntasks-per-node 3", "sh share")

@@ -2,6 +2,9 @@
 
 A task that gathers the node's files by a pattern would then miss those of the other cells in silence. So a listing
 shows each cell those names too, as if they were its own, and the job fails when it uses one.
+
+Only the first cell has the task with local id 0, which may stage a file for the whole node. So the job also fails if
+another cell misses a name that the first has, and does not go on to make its own.
 """
 
 import re
@@ -16,11 +19,24 @@ from towline.protocol.queue_nodes import nodes_of
 _WITH_CELL = re.compile(rb"(.*)@rank-(\d+)", re.DOTALL)  # as in native/files/outside.c
 
 
+def _may_be_divided(launch: Launch) -> bool:
+    return bool(launch.spec.batch and launch.spec.cells and launch.level >= Since.LOCAL_IDS_BY_NODE)
+
+
+def name_in_first_cell(launch: Launch, path: bytes) -> bytes | None:
+    """For a name of any but the first cell of a script's node."""
+    if not (_may_be_divided(launch) and (named := _WITH_CELL.fullmatch(path))):
+        return None
+    nodes = nodes_of(launch.spec)
+    first = nodes[index_at(int(named[2]), nodes)].slots.start
+    return None if first == int(named[2]) else b"%s@rank-%d" % (named[1], first)
+
+
 def names_of_other_cells(launch: Launch, node: int, paths: Iterable[bytes]) -> dict[bytes, bytes]:
     """For the job's files among `paths`: each name that a cell of this node would have for one, and its real name."""
-    spec = launch.spec
-    if not (spec.batch and spec.cells and launch.level >= Since.LOCAL_IDS_BY_NODE):
+    if not _may_be_divided(launch):
         return {}
+    spec = launch.spec
     nodes, cells, found = nodes_of(spec), cells_of(spec), dict[bytes, bytes]()
     here = {cells[index_at(slot, cells)].slots.start for slot in launch.nodes[node].ranks}
     for named in filter(None, map(_WITH_CELL.fullmatch, paths)):

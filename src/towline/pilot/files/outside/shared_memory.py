@@ -28,7 +28,7 @@ from pathlib import Path
 
 from towline.pilot.contracts import CannotCut, NodeContext
 from towline.pilot.files.errors import readable
-from towline.pilot.files.outside.divided_nodes import names_of_other_cells, uses_another_cells
+from towline.pilot.files.outside.divided_nodes import name_in_first_cell, names_of_other_cells, uses_another_cells
 from towline.pilot.files.outside.questions import Questions
 from towline.pilot.files.replica.changes import SoughtInMemory
 from towline.pilot.process import procfs
@@ -93,7 +93,7 @@ class SharedMemory:
         self._other_jobs = OtherJobs(context.run_dir, context.fence)
         self._heeds_other_jobs = context.launch.level >= Since.NAMES_OF_ONE_JOB
         self._of_other_cells: dict[bytes, bytes] = {}  # in the newest listing: see divided_nodes.py
-        self._missed: dict[bytes, asyncio.TimerHandle] = {}  # only in a job of an earlier release
+        self._missed: dict[bytes, tuple[str, asyncio.TimerHandle]] = {}  # why the job fails unless it makes each
 
     def may_be_owned(self, path: bytes) -> bool:
         return (
@@ -187,15 +187,22 @@ class SharedMemory:
         if self.owner_here(path) is not None:
             if self.is_strict:
                 self._check_user(path, rank)
-        elif (real := self._of_other_cells.get(path)) and (
-            self.owner_here(real) is not None or await self._ask_others(real)
-        ):
+        elif (real := self._of_other_cells.get(path)) and await self._is_taken(real):
             self._fail(uses_another_cells(path))
         elif await self._ask_others(path):  # even if the file is here: several nodes may be on one host
             if self.is_strict:
                 self._refuse(path, rank)
-            elif not (path in self._missed or path in self._makers or os.path.lexists(self._on_node(path))):
-                self._missed[path] = asyncio.get_running_loop().call_later(PATIENCE_S, self._fail, _two_ranks_use(path))
+            else:
+                self._note_missed(path, _two_ranks_use(path))
+        elif (first := name_in_first_cell(self._launch, path)) and await self._is_taken(first):
+            self._note_missed(path, uses_another_cells(path))
+
+    async def _is_taken(self, path: bytes) -> bool:
+        return self.owner_here(path) is not None or bool(await self._ask_others(path))
+
+    def _note_missed(self, path: bytes, why: str) -> None:
+        if not (path in self._missed or path in self._makers or os.path.lexists(self._on_node(path))):
+            self._missed[path] = why, asyncio.get_running_loop().call_later(PATIENCE_S, self._fail, why)
 
     def on_opened(self, path: bytes, rank: int | None) -> None:
         if not self._is_refused_as_another_jobs(path):
@@ -216,7 +223,7 @@ class SharedMemory:
             if await self._is_made_first_by_another_job(path, rank):
                 return False
             if missed := self._missed.pop(path, None):
-                missed.cancel()
+                missed[1].cancel()
             if (self.is_strict or os.path.basename(path).startswith(_SEMAPHORE)) and await self._ask_others(path):
                 self._refuse(path, rank)
         if (owner := self.owner_here(path)) is None or not self._may_use(path, rank):
@@ -303,7 +310,7 @@ class SharedMemory:
 
     def check(self, *, final: bool) -> None:
         """At a cut."""
-        for path in self._missed:
+        for why, _ in self._missed.values():
             if not final:
-                raise CannotCut(_two_ranks_use(path))
-            self._fail(_two_ranks_use(path))
+                raise CannotCut(why)
+            self._fail(why)
