@@ -113,7 +113,7 @@ class _Doubts:
     async def _about_scripts_words(self) -> str | None:
         """After its only step, which has not given the text."""
         has_later_program = max(await self._nodes.ask_all(CountPrograms(), int)) > 0
-        model_may_follow = has_later_program and not any(each.programs for each in self._last.ended)  # only tools
+        model_may_follow = has_later_program and all(each.is_tool for each in self._last.ended)
         if self._last.programs_before > 0 and not model_may_follow:
             return (
                 "may be that of a program which the script ran before its step. Name the file that the model writes in"

@@ -12,7 +12,7 @@ from collections.abc import Iterable, Sequence
 
 from towline.pilot.node.scripts.stand_ins import DATA_BYTES
 from towline.pilot.node.scripts.step_pipes import MODEL_MARK, PROGRAM_MARK
-from towline.pilot.node.success.programs import counted
+from towline.pilot.node.success.programs import counted, is_common_tool
 from towline.pilot.node.success.words import holds_words
 from towline.protocol import gang
 from towline.protocol.base import Record
@@ -41,6 +41,7 @@ class StepWords(Record):
     name: str
     place: int  # among the script's steps, from 1
     likeness: str = ""  # empty if it has no other legs
+    is_tool: bool = False  # all its ranks run a common tool, such as `touch`
     has_model: bool = False  # a rank has called MPI_Init
     model_printed: bool = False
     others_printed: bool = False
@@ -117,7 +118,8 @@ class LastSteps(Record, omit_defaults=True):
         self.ended, self.unended[self.launches] = [], name
         likeness = _likeness_of([word for program in request.programs for word in program.argv])
         likeness *= len(likeness) <= _LIKENESS_CHARS
-        return StepWords(text=check.text, name=name, place=self.launches, likeness=likeness)
+        is_tool = all(is_common_tool(os.fsdecode(program.argv[0])) for program in request.programs)
+        return StepWords(text=check.text, name=name, place=self.launches, likeness=likeness, is_tool=is_tool)
 
     def note_end(self, words: StepWords) -> None:
         words.finish()
