@@ -20,17 +20,28 @@ Each file records one decision: the problem, the options that were tried with th
 - [One line of transfers for each site](one-line-of-transfers.md)
 - [A server reads bodies in the order of the line](intake.md)
 - [A storm's last rounds are served alike](last-rounds.md)
-- [One more cut before a known end](safety-cuts.md)
+- [Cut first, and keep the ranks](cut-first-and-keep-the-ranks.md), which replaces [one more cut before a known end](safety-cuts.md)
+- [Judging one fault in a storm by its cost](one-fault-in-a-storm.md)
+- [Who may take a node's memory and descriptors](node-accounts.md)
+- [A job's changes come back in its own order](order-of-return.md), and [every place moves forwards](every-place-moves-forwards.md)
+- [A job's place in its chain is recorded](chain-places.md)
 - [Where members restart after a storm](restarting-at-the-target.md)
 - [The planner orders, and no longer rations](ordering-planner.md)
 - [A move as one stream](early-launches.md)
 - [Deleting needs proof](deleting-needs-proof.md)
 - [Cells: ranks that share a node](cells.md)
 - [Named pipes, writable mappings and TCP within a job](pipes-mappings-and-tcp.md)
+- [The need for whole cells is found from a miss](signs-from-misses.md)
+- [What two ranks may hold at a cut](shared-objects.md)
+- [One table of a mapped file's blocks](one-table-of-mapped-blocks.md)
+- [Hiding a connection's early hang-up](hiding-early-hang-ups.md)
+- [Verdicts in doubt](verdicts-in-doubt.md)
 - [The deterministic simulation](deterministic-simulation.md)
 
 ## Stores, copies and moves
 
+- [Servers that refuse, and cuts that do not wait](refusing-servers.md)
+- [The size of a fetch in a storm](fetches-in-a-storm.md)
 - [What a copy costs its servers](copies-in-packs.md)
 - [When a server is away with the only copy of a cut](cuts-out-of-reach.md)
 - [Taking the store hosts off a move's path](data-path.md)
