@@ -1,10 +1,10 @@
-# A failed leg is fetched and rerun, the chain goes on, and the next `fetch` calls the failed try's files "yours" and leaves NAME.yours beside them
+# After a rerun in the middle of a chain, `fetch` took the failed try's files for the user's
 
-**Open.** `tests/known_issues/cases/leg-after-rerun-sets-first-try-aside/` shows it. No fix has been tried yet, and any below is its finder's proposal.
+**Fixed.** A model testing recent fixes found it. `27477069` has the same fault in a folder of `--writes`.
 
-Rank: 3 (wrong message, stray files)
-Promise: docs/paths.md, "How files come back": the files of earlier tries, and of the jobs whose changes it got as a later leg, do not count as your change.
-Trigger: fetch of a chain whose leg 2 failed; `rerun` of that leg; leg 3 completes; fetch to the same folder. It also happens in a folder of --writes.
-Cause (by reading): client/download.py gives `Descent` only the fetched leg's own `tries_of(job)`, not the earlier tries of the legs before it, which `Chains.earlier_tries` knows.
-27477069: not a regression (it leaves the same .yours in a folder of --writes). Control: the rerun is the last leg.
-Found by: a model testing recent fixes
+A user fetched a chain whose second leg had failed, ran that leg again, and fetched to the same folder once the third leg had completed. The fetch left `NAME.yours` beside the failed try's files.
+
+**Cause.** The fetch knew the earlier tries of the fetched leg alone, and not those of the legs before it.
+
+**Fix.** `client/forerunners.py` now tells a job's forerunners in one place, with every leg's earlier tries. That change was made for
+[a follower of a rerun's next leg](follower-of-reruns-next-leg-fails.md), and this case has done right since. The random chains of `tests/end_to_end/test_users_verbs.py` rerun legs and fetch to the same folder.

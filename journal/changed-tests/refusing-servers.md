@@ -5,4 +5,3 @@
 | `test_a_cut_does_not_build_on_one_that_is_out_of_reach`, for a move | The first cut after the loss must now succeed and be whole. Before, it had to fail, and the second had to be whole. The case of running ranks is as it was. | It asserted the rule that [was replaced](../refusing-servers.md). Judged by the author of the fix. |
 | The broken build "names the pages of a cut that failed" | It leaves out the same call, which now has a line of its own. | The same fault. |
 | The stand-ins in `test_streams.py`, `hardware.py` and `test_dealer.py`, and two tests that reach into the index's connections | They follow new names. | No assertion changed. |
-| `test_a_cut_is_still_waited_for_if_a_store_server_is_away_with_the_agent` | The site's queue grants nothing between the kill and the agent's stop. | With other draws a new pilot came first, and the job rightly ran there before the test's fault had begun. No assertion changed. |

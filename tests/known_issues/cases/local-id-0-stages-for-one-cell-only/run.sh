@@ -13,5 +13,4 @@ control && nodes='-N 2' || nodes=
 printf '#!/bin/bash\n#SBATCH -n 4 %s\nsrun bash task %s\n' "$nodes" "${top##*/}" >job
 ended "${job:=$(submit --ranks-per-cell 2 job)}"
 show "$job"
-is "$job" failed && field "$job" reason | grep -q 'several cells' && exit 0
 same output "$(towline logs "$job" | sort | line)" 'forced forced forced forced'
