@@ -67,6 +67,26 @@ With real processes, a job that moved on a notice stood still for so many second
 | 4 MB | 1.17, 1.22, 1.30 | 1.20, 1.13, 1.39 |
 | 200 MB | 2.31, 2.45, 2.98 | 2.56, 2.39, 3.51 |
 
+### On a quiet machine
+
+`27477069` and `ed743a95` ran in turn, three times each, on 32 idle cores. Nothing had been tuned to these inputs. `ed743a95` has the other fixes of its release too.
+
+| Seconds | 27477069 | ed743a95 |
+|---|---|---|
+| Standstill of a planned move, 3 ranks of 6 MB at 80 MB/s | 0.91, 0.93, 0.77 | 0.81, 0.85, 0.76 |
+| The same, 6 ranks of 160 MB at 400 MB/s | 3.65, 3.77, 3.71 | **5.20**, 3.68, 3.93 |
+| Standstill of that job after an unwarned kill | 1.04, 0.98, 0.93 | 0.94, 1.01, 0.90 |
+| Makespan of five members with 97 s of work, on pilots of 40 s and more | 117.5, 112.9, 112.1 | **118.4, 122.4, 121.0** |
+| What the simulation says of that run | 113.2, 112.7, 112.6 | 115.4, 115.4, 115.5 |
+| Gigabytes sent between sites in it | 3.6, 3.6, 3.6 | 6.9, 7.1, 7.9 |
+
+The moves are `python -m benchmarks.move --rtt-ms 30` with those sizes. The ensemble is `benchmarks/ensemble.py --stock-steps 100 --steps 2400 --seed 11 --wall-s 40`. The move of 5.20 s was not traced.
+
+So **where the link is the limit, the ensemble's median makespan is 7% longer, and it sends twice as much.** That is over the 3% that was accepted, and the simulation shows only 2.5%.
+Each member took 4 to 6 checkpoints for its two moves, where it had taken 2 or 3. Its stops and copies took 12 to 21 s, where they had taken 10 to 11.
+The likely cause is that a first cut is nearly as large as the last, and that the last cuts' copies share 60 MB/s with the first cuts' copies. The two were not timed apart.
+The rules stay, since they are what bounds the loss after a fault. No way to shorten this has been tried yet.
+
 ## What was tried on the way
 
 - **A first cut for every job under notice whose own write fits twice.** In the bursts of `ensemble` (seed 1) the storage cannot take two cuts of each, and ranks that run on write more slowly. 41 members were killed during their first cut,
